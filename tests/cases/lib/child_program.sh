@@ -19,9 +19,9 @@ def simulate_member(index):
 if __name__ == "__main__":
     metacomm.map(simulate_member, [{"index": index} for index in range(6)], workers=1, output="out")
 PYTHON
-  timeout -k 5 35 python3 script.py > stdout 2> stderr &
+  timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr &
   local script_pid=$! correct_count exit_status
-  wait_until 25 test -d started_2 || report_setup_error "unit 2 did not start: $(tail -n 1 stderr)"
+  wait_until $hang_timeout test -d started_2 || report_setup_error "unit 2 did not start: $(tail -n 1 stderr)"
   "${@:2}"
   touch gate
   wait "$script_pid"

@@ -50,6 +50,6 @@ query_host_status() {
     "$python" -c "import json, sys; status = json.load(sys.stdin); print($2)" 2> /dev/null
 }
 has_host_status() { [ "$(query_host_status "$1" "bool($2)")" = True ]; }
-# wait_for_host_status HOST EXPRESSION reports a setup error unless the expression becomes true within 30 s.
-wait_for_host_status() { wait_until 30 has_host_status "$@" || report_setup_error "on host $1, $2 is false after 30 s"; }
+# wait_for_host_status HOST EXPRESSION reports a setup error unless the expression becomes true.
+wait_for_host_status() { wait_until $hang_timeout has_host_status "$@" || report_setup_error "on host $1, $2 is false"; }
 wait_for_takeover_availability() { wait_for_host_status "$1" "status['takeover']['is_available'] and status['saved_count'] > 0"; }

@@ -39,10 +39,10 @@ export_saved_rows() { run_on_host "$1" metacomm export "$output_directory" "${@:
 finish_job_without_origin() {
   wait_for_takeover_availability 127.0.0.1
   kill_host 127.0.0.1
-  wait_until 60 has_host_status 127.0.0.3 "status['exit_status'] == 0" || report_setup_error "the replicas have not finished the job"
+  wait_until $hang_timeout has_host_status 127.0.0.3 "status['exit_status'] == 0" || report_setup_error "the replicas have not finished the job"
   export_saved_rows 127.0.0.3 before.csv "$@"
   [ -s before.csv ] || report_setup_error "127.0.0.3 exports no result"
-  wait_until 20 has_no_host_processes 127.0.0.{2,3}
+  wait_until $hang_timeout has_no_host_processes 127.0.0.{2,3}
 }
 has_no_host_processes() { local host; for host; do [ -z "$(list_host_pids $host)" ] || return 1; done; }
 # report_kept_results ends the case with a comparison of ./before.csv and the results on 127.0.0.1.

@@ -37,7 +37,7 @@ report_takeover_result() {
   wait_for_host_status 127.0.0.1 "status['saved_count'] > 26"
   wait_until 2 has_host_status 127.0.0.1 "status['takeover']['is_available']" || report_pass "takeover is unavailable"
   [ -n "${CONTROL:-}" ] || kill -STOP $(query_host_status 127.0.0.1 "*[p['pid'] for p in status['processes'] if p['role'] == 'master']")
-  wait_for_exit 80 || report_setup_error "the job has not ended within 80 s"
+  wait_for_exit $hang_timeout || report_setup_error "the job has not ended"
   local saved_count=$(query_host_status 127.0.0.1 "status['saved_count']")
   local summary="exit status $exit_status, with $saved_count of 192 units; run printed $(wc -l < 127.0.0.1.log) lines"
   ((exit_status != 0 || saved_count == 192)) && report_pass "$summary"

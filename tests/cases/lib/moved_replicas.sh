@@ -9,7 +9,7 @@ start_table() {
   add_ssh_site a 9000 "$1" "$2"
   start_run 127.0.0.1 "${table_options[@]}" "${@:3}"
 }
-run_table() { start_table "$@"; wait_for_exit 25; }
+run_table() { start_table "$@"; wait_for_exit $hang_timeout; }
 require_exit_status() {
   [ "$exit_status" = "$1" ] || report_setup_error "run has exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 }

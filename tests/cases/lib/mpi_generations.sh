@@ -62,8 +62,8 @@ int main(int argc, char** argv) {
 C
   compile_program model.c model "-DKILLED_TASK=$1" "-DOPTIONS=($2)"
   write_reissue_site 1 'task_tags = [1]' 'result_tags = [2, 3]'
-  run_job 20 --config sites.toml -- ./model
+  run_job $hang_timeout --config sites.toml -- ./model
   require_death
   ((exit_status == 0)) && [ "$(cat stdout)" = 0 ] && report_pass "all results are correct"
-  report_failure "exit status $exit_status (124 is a timeout after 20 s): $(get_error_line)"
+  report_failure "exit status $exit_status (124 is a timeout): $(get_error_line)"
 }

@@ -27,7 +27,7 @@ add_host() {
     ip link set "port$1" master bridge0 up && ip -n "host$1" address add "10.9.0.$1/24" dev eth0 &&
     ip -n "host$1" link set eth0 up && ip -n "host$1" link set lo up; } || report_setup_error "host $1 cannot be created"
   (ip netns exec "host$1" "$(command -v sshd)" -D -e -f "$PWD/ssh/sshd_config" 2> "ssh/sshd$1.log" &)
-  wait_until 10 grep -qs 'Server listening' "ssh/sshd$1.log" || report_setup_error "the sshd of host $1 did not start"
+  wait_until $hang_timeout grep -qs 'Server listening' "ssh/sshd$1.log" || report_setup_error "the sshd of host $1 did not start"
 }
 # cut_off_host NUMBER and reconnect_host NUMBER start and end the loss of all its packets.
 cut_off_host() { ip link set "port$1" nomaster; }

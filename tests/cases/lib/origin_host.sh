@@ -62,4 +62,4 @@ query_origin_status() {
     "$python" -c "import json, sys; status = json.load(sys.stdin); print($2)" 2> /dev/null
 }
 has_origin_status() { [ "$(query_origin_status "$1" "bool($2)")" = True ]; }
-wait_for_origin_status() { wait_until 30 has_origin_status "$@" || report_setup_error "in $1, $2 is false after 30 s"; }
+wait_for_origin_status() { wait_until $hang_timeout has_origin_status "$@" || report_setup_error "in $1, $2 is false"; }

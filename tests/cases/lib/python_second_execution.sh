@@ -31,14 +31,14 @@ def print_empty_count():
 if __name__ == "__main__":
 $1
 SCRIPT
-  timeout -k 5 60 python3 script.py > stdout 2> stderr &
+  timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr &
   job_pid=$!
-  wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
+  wait_until $hang_timeout has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result"
   if ! is_control; then
     metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
-    wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no call of s1"
+    wait_until $hang_timeout test -e barrier.repeated || report_setup_error "site s0 has repeated no call of s1"
     metacomm testbed heal out s1 > /dev/null
   fi
-  wait_until 40 has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
+  wait_until $hang_timeout has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
     status['sites'][1]['backlog_count'] == 0" || report_setup_error "site s1 has not delivered its results"
 }

@@ -28,7 +28,7 @@ check_added_worker_threads() {
   cc -fopenmp model.c -o model || report_setup_error "model.c does not compile with -fopenmp"
   printf '[[site]]\nname = "campus"\nworkers = 0\naddress = "127.0.0.1"\nfirst_port = %d\n' "$(choose_first_port)" > sites.toml
   start_table --config sites.toml -- ./model
-  wait_until 30 has_status out True && wait_until 5 test -s out/table_program -a -s out/job/job.json ||
+  wait_until $hang_timeout has_status out True && wait_until $hang_timeout test -s out/table_program -a -s out/job/job.json ||
     report_setup_error "the job did not start"
   env "$@" metacomm worker --job out --site campus --count 4 -- $(cat out/table_program) > worker.log 2>&1 &
   wait_for_table

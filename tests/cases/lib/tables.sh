@@ -18,7 +18,7 @@ require_commands() {
 
 # run_table ARGUMENT... runs ./table.csv in a new directory ./out. The default table has one member.
 printf 'x\n1\n' > table.csv
-run_table() { run_job 40 --table table.csv "$@"; }
+run_table() { run_job $hang_timeout --table table.csv "$@"; }
 
 # check_outcome LABEL FIELD EXPECTED [CAUSE_PATTERN] adds a finding unless the last run obeys the rule.
 # EXPECTED has each member's values of FIELD, with "|" between members; it is "none" if no value is right.
@@ -47,7 +47,7 @@ check_array_output() {
 # start_table ARGUMENT... is run_table in the background. wait_for_table waits for it, and sets exit_status.
 start_table() {
   rm -rf out
-  timeout -k 5 90 metacomm run --quiet --output out --table table.csv "$@" > stdout 2> stderr &
+  timeout -k 5 $hang_timeout metacomm run --quiet --output out --table table.csv "$@" > stdout 2> stderr &
   run_pid=$!
 }
 wait_for_table() { wait "$run_pid"; exit_status=$?; }

@@ -22,7 +22,7 @@ C
 compile_program model.c model
 compile_program model.c model_remote $([ "${CONTROL:-0}" = 1 ] || echo -ffast-math)
 printf '[[site]]\nname = "home"\nworkers = 0\n[[site]]\nname = "remote"\nworkers = 1\nprogram = ["%s/model_remote"]\n' "$PWD" > sites.toml
-run_job 25 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0 && $(wc -l < stdout) == 2)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 (($(sort -u stdout | wc -l) == 1)) && report_pass "both ranks have the bits $(head -n 1 stdout)"
 report_failure "the ranks have different bits: $(sort stdout | xargs)"

@@ -15,7 +15,7 @@ seq 1000
 ./model
 SCRIPT
 chmod +x wrapper.sh
-timeout -k 5 60 mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr || report_failure "exit status $?"
+timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr || report_failure "exit status $?"
 line_count=$(cat series.0.gz series.1.gz | gunzip 2> /dev/null | wc -l)
 ((line_count == 2000)) && report_pass "the files have all 2000 lines"
 report_failure "exit status 0; the files have $line_count of 2000 lines"

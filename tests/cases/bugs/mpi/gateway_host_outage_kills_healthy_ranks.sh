@@ -26,8 +26,8 @@ compile_program model.c model
 for number in 2 3 4; do add_host $number; done
 reissue_timeout=6s write_two_sites 'gateway_hosts = ["10.9.0.2"]' 'hosts = ["10.9.0.3", "10.9.0.4"]' \
   "ssh_command = [\"ssh\", \"-F\", \"$PWD/ssh/config\"]" "$([ "${CONTROL:-0}" != 1 ] || echo 'gateways = 1')"
-start_job 80 "$PWD/model"
-wait_until 25 test -e has_started || report_setup_error "the job did not start within 25 s: $(tail -n 1 stderr)"
+start_job $hang_timeout "$PWD/model"
+wait_until $hang_timeout test -e has_started || report_setup_error "the job did not start: $(tail -n 1 stderr)"
 cut_off_host 2
 sleep 8
 reconnect_host 2

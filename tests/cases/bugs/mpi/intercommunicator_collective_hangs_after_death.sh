@@ -29,8 +29,8 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
-run_job 25 --workers 3 -- ./model
+run_job $hang_timeout --workers 3 -- ./model
 informed_ranks=$(sort stdout | xargs)
-summary="exit status $exit_status (124 is a timeout after 25 s); MPIX_ERR_PROC_FAILED on ranks '$informed_ranks'"
+summary="exit status $exit_status (124 is a timeout); MPIX_ERR_PROC_FAILED on ranks '$informed_ranks'"
 ((exit_status == 1)) && [ "$informed_ranks" = "0 1 2" ] && report_pass "$summary"
 report_failure "$summary; expected status 1 and ranks '0 1 2'"

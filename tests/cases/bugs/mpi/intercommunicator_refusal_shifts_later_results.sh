@@ -26,6 +26,6 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "home"\nworkers = 1\n[[site]]\nname = "legacy"\nworkers = 2\nabi = "ppc32"\n' > sites.toml
-run_job 25 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = "200 2000" ] && report_pass "the later sums are 200 and 2000"
 report_failure "exit status $exit_status; the later sums on rank 3 are '$(cat stdout)', expected '200 2000'"

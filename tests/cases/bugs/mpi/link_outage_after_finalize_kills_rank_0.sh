@@ -27,8 +27,8 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_interruptible_site
-start_job 105 "$work_directory/model"
-wait_until 20 test -e has_finalized || report_setup_error "the ranks did not finalize within 20 s: $(tail -n 1 stderr)"
+start_job $hang_timeout "$work_directory/model"
+wait_until $hang_timeout test -e has_finalized || report_setup_error "the ranks did not finalize: $(tail -n 1 stderr)"
 sleep 2
 if [ "${CONTROL:-0}" != 1 ]; then
   start_outage

@@ -24,8 +24,8 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_interruptible_site
-start_job 80 "$work_directory/model"
-wait_until 20 grep -qx 20 stdout || report_setup_error "rank 1 printed no 20 lines within 20 s: $(tail -n 1 stderr)"
+start_job $hang_timeout "$work_directory/model"
+wait_until $hang_timeout grep -qx 20 stdout || report_setup_error "rank 1 printed no 20 lines: $(tail -n 1 stderr)"
 start_outage
 sleep 3
 end_outage

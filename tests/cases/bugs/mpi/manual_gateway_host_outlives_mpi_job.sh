@@ -36,6 +36,6 @@ metacomm init --config sites.toml --job job > /dev/null || report_setup_error "m
 for host in "${hosts[@]}"; do
   metacomm node --job job --host "$host" --output "$PWD/results" -- ./model > "$host.log" 2>&1 &
 done
-wait_until 30 grep -qs 'sum 3' 127.0.0.1.log || report_setup_error "no result within 30 s: $(tail -n 1 127.0.0.1.log)"
+wait_until $hang_timeout grep -qs 'sum 3' 127.0.0.1.log || report_setup_error "no result: $(tail -n 1 127.0.0.1.log)"
 wait_until 45 has_no_background_jobs && report_pass "every command has ended with the job"
 report_failure "$(jobs -pr | wc -l) of ${#hosts[@]} commands still run 45 s after the job's end"

@@ -15,6 +15,6 @@ if [ "${CONTROL:-0}" = 1 ]; then timeout 60 sh -c "$commands" & else timeout 60 
 SCRIPT
 chmod +x wrapper.sh
 SECONDS=0
-timeout -k 5 60 mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr || report_failure "exit status $?"
+timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr || report_failure "exit status $?"
 ((SECONDS <= 20)) && report_pass "the job took $SECONDS s"
 report_failure "the job took $SECONDS s, and reported $(grep -c 'killed the background' stderr) kills"

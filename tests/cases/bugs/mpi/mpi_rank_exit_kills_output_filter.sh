@@ -23,11 +23,11 @@ exec > >(sleep 1; gzip >&3)
 SCRIPT
 ! is_control || echo 'exec >&-; wait $!' >> wrapper.sh
 chmod +x wrapper.sh
-timeout -k 5 40 mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr
+timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr
 exit_status=$?
 ((exit_status == 1)) && ! is_control && report_pass "exit status 1: $(tail -n 1 stderr)"
 require_success "mpiexec.metacomm"
 count_lines() { cat series.0.gz series.1.gz | gunzip 2> /dev/null | wc -l; }
 has_all_lines() { [ "$(count_lines)" = 2000 ]; }
-wait_until 5 has_all_lines && report_pass "the files have all 2000 lines"
+wait_until $hang_timeout has_all_lines && report_pass "the files have all 2000 lines"
 report_failure "exit status 0; the files have $(count_lines) of 2000 lines"

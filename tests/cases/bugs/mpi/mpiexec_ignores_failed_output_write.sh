@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 [ -c /dev/full ] || report_setup_error "/dev/full is missing"
-timeout -k 5 40 mpiexec.metacomm -n 2 ./model > "$(is_control && echo result.txt || echo /dev/full)" 2> stderr
+timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./model > "$(is_control && echo result.txt || echo /dev/full)" 2> stderr
 exit_status=$?
 ((exit_status != 124)) || report_setup_error "mpiexec.metacomm did not end"
 ((exit_status == 0)) && grep -qsx 'peak 42' result.txt && report_pass "result.txt has the answer"

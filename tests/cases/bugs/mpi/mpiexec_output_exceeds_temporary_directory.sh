@@ -24,7 +24,7 @@ compile_program model.c model
 mkdir temporary
 mount -t tmpfs -o "size=$(is_control && echo 64m || echo 8m)" tmpfs temporary || report_setup_error "cannot mount a tmpfs"
 release_resources() { umount --lazy "$work_directory/temporary"; }
-TMPDIR=$PWD/temporary timeout -k 5 40 mpiexec.metacomm -n 2 ./model > series.csv 2> stderr
+TMPDIR=$PWD/temporary timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./model > series.csv 2> stderr
 exit_status=$?
 ((exit_status != 124)) || report_setup_error "mpiexec.metacomm did not end"
 ((exit_status != 0)) && ! is_control && report_pass "exit status $exit_status: $(tail -n 1 stderr)"

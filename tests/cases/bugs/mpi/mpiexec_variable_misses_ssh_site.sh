@@ -22,7 +22,7 @@ C
 compile_program model.c model
 write_ssh_site
 ! is_control || printf '[[site]]\nname = "%s"\nworkers = 1\n' home away > sites.toml
-timeout -k 5 40 mpiexec.metacomm --config sites.toml -genv RAIN_SCALE 2 ./model > stdout 2> stderr
+timeout -k 5 $hang_timeout mpiexec.metacomm --config sites.toml -genv RAIN_SCALE 2 ./model > stdout 2> stderr
 exit_status=$?
 ((exit_status == 2)) && grep -q genv stderr && report_pass "refused: $(head -n 1 stderr)"
 require_success "mpiexec.metacomm"

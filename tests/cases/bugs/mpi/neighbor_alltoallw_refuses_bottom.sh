@@ -26,6 +26,6 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
-run_job 25 --workers 2 -- ./model
+run_job $hang_timeout --workers 2 -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = "13 2" ] && report_pass "rank 0 has received 13 and 2"
 report_failure "exit status $exit_status and '$(cat stdout)' (expected 0 and '13 2'): $(head -n 1 stderr | cut -c 1-200)"

@@ -15,8 +15,8 @@ int main(int argc, char** argv) {
 SOURCE
 if [ -n "${CONTROL:-}" ]; then compile_scaled_model; else compile_program program.c model; fi
 metacomm run --quiet --output out --workers 2 -- ./model 500 1 200 > run.log 2>&1 &
-wait_until 20 has_status out "status['state'] == 'running'" || report_setup_error "the job has not started"
+wait_until $hang_timeout has_status out "status['state'] == 'running'" || report_setup_error "the job has not started"
 
 metacomm pause out > pause.log 2>&1 || report_pass "pause is refused: $(cat pause.log)"
-wait_until 10 has_status out "status['state'] == 'paused'" && report_pass "the job is paused"
+wait_until $hang_timeout has_status out "status['state'] == 'paused'" && report_pass "the job is paused"
 report_failure "pause has status 0 ($(cut -d: -f1 pause.log)), and the state is $(query_status out "status['state']")"

@@ -21,7 +21,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "home"\nworkers = 1\n[[site]]\nname = "legacy"\nworkers = 1\nabi = "ppc32"\n' > sites.toml
-run_job 25 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && [ -s stdout ] || report_setup_error "exit status $exit_status, and no MPI_ERR_CONVERSION on rank 2"
 [ "$(cat stdout)" = "-1 -1 -1" ] && report_pass "the buffer is unchanged"
 report_failure "after MPI_ERR_CONVERSION the buffer has '$(cat stdout)'; expected '-1 -1 -1'"

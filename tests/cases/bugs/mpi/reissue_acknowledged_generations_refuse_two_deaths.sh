@@ -38,7 +38,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "lab"\nworkers = 2\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -d has_died.1 ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 684 ] && report_pass "the sum is 684"
 report_failure "exit status $exit_status: $(grep -m 1 'fatal error' stderr)"

@@ -45,7 +45,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "lab"\nworkers = 6\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
-run_job 90 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 read -r task_ms stop_ms < stdout
 ((stop_ms <= 2 * task_ms)) && report_pass "the tasks took $task_ms ms, and the stop $stop_ms ms"

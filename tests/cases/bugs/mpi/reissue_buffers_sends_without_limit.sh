@@ -33,7 +33,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 60 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) || report_setup_error "exit status $exit_status: $(get_error_line)"
 (($(cat stdout) < 100)) && report_pass "rank 0 has a peak resident size of $(cat stdout) MB"
 report_failure "rank 0 has a peak resident size of $(cat stdout) MB; expected less than 100 MB"

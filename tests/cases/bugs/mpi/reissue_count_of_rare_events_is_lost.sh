@@ -43,7 +43,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DTASK_LENGTH="${TASK_LENGTH:-1}"
 write_reissue_site 2 'task_tags = [1]' 'result_tags = [2]'
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 1)) && report_pass "refused: $(get_error_line)"
 ((exit_status == 0)) && [ "$(cat stdout)" = "2 unconverged" ] && report_pass "the count is correct"

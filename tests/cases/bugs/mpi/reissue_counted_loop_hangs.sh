@@ -42,8 +42,8 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 2 'task_tags = [1]' 'result_tags = [2]'
-run_job 25 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 820 ] && report_pass "the total is 820"
 ((exit_status == 1 || exit_status == 2)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"
-report_failure "exit status $exit_status (124 is a timeout after 25 s); expected the total 820 or a refusal"
+report_failure "exit status $exit_status (124 is a timeout); expected the total 820 or a refusal"

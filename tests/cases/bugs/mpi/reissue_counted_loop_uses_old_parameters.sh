@@ -60,7 +60,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DUSES_BROADCAST="${USES_BROADCAST:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'task_messages = 1' 'result_messages = 1'
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 0 ] && report_pass "all 40 answers are correct"
 ((exit_status == 1 || exit_status == 2)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"

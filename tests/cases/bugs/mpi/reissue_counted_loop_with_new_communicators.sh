@@ -36,7 +36,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DIS_POLLING="${IS_POLLING:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 78 ] && report_pass "the total is 78"
-report_failure "exit status $exit_status (124 is a timeout after 20 s); expected the total 78"
+report_failure "exit status $exit_status (124 is a timeout); expected the total 78"

@@ -48,7 +48,7 @@ C
 ulimit -c 0
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 15 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -e crashes ] || report_setup_error "task 5 did not run: $(get_error_line)"
 summary="$(wc -l < crashes) crashes in task 5 (max_attempts is 3), exit status $exit_status"
 ((exit_status == 1 || exit_status == 2)) && (($(wc -l < crashes) <= 6)) && report_pass "$summary"

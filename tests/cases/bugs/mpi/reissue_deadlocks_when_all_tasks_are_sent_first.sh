@@ -28,6 +28,6 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model "-DTASK_COUNT=$((${CONTROL:-0} ? 50 : 200))"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && report_pass "exit status $exit_status"
-report_failure "exit status $exit_status (124 is a timeout after 20 s): $(head -n 1 stderr)"
+report_failure "exit status $exit_status (124 is a timeout): $(head -n 1 stderr)"

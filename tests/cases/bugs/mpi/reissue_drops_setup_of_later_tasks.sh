@@ -46,7 +46,7 @@ compile_program model.c model
 ! is_control || touch has_died
 write_local_site 1
 printf '[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' >> sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 1 || exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 49 ] && report_pass "the total is 49"
 report_failure "exit status $exit_status; expected the total 49, got $(cat stdout)"

@@ -51,7 +51,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 15 ] && report_pass "all 15 answers are correct"
 ((exit_status == 1)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"

@@ -41,11 +41,11 @@ printf 'gateway_hosts = ["127.0.0.2", "127.0.0.3"]\n[mpi_reissue]\ntask_tags = [
 start_run 127.0.0.1
 has_started() { (($(wc -l < task_hosts) >= $1)); }
 for attempt in 1 2 $(is_control || echo 3); do
-  wait_until 30 has_started $attempt || report_setup_error "attempt $attempt has not started: $(tail -n 1 127.0.0.1.log)"
+  wait_until $hang_timeout has_started $attempt || report_setup_error "attempt $attempt has not started: $(tail -n 1 127.0.0.1.log)"
   read -r host pid < <(tail -n 1 task_hosts)
   # The rank may have moved to the host of rank 0, where only its process is killed.
   if [ $host = 127.0.0.1 ]; then kill -KILL $pid; else kill_host $host; restore_host $host; fi
 done
-wait_for_exit 50
+wait_for_exit $hang_timeout
 [ $exit_status = 0 ] && grep -q answer=42 127.0.0.1.log && report_pass "exit status 0, with the right answer"
 report_failure "exit status $exit_status: $(grep -m 1 max_attempts 127.0.0.1.log || tail -n 1 127.0.0.1.log)"

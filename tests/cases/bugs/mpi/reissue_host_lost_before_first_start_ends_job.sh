@@ -48,9 +48,9 @@ add_ssh_site a 9000 127.0.0.{2..4}
 [ -n "${CONTROL:-}" ] || kill_host 127.0.0.4
 start_run 127.0.0.1
 if [ -n "${CONTROL:-}" ]; then
-  wait_until 30 grep -q 127.0.0.4 task_hosts || report_setup_error "the rank of 127.0.0.4 has not started"
+  wait_until $hang_timeout grep -q 127.0.0.4 task_hosts || report_setup_error "the rank of 127.0.0.4 has not started"
   kill_host 127.0.0.4
 fi
-wait_for_exit 80
+wait_for_exit $hang_timeout
 [ $exit_status = 0 ] && grep -q total=42 127.0.0.1.log && report_pass "exit status 0, with the right total"
 report_failure "exit status $exit_status, after $(wc -l < task_hosts) tasks had started: $(tail -n 1 127.0.0.1.log)"

@@ -62,8 +62,8 @@ emulate = { bandwidth = "20Mbit/s", delay = "5ms" }
 task_tags = [1]
 result_tags = [2]
 TOML
-timeout -k 5 50 metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
-wait_until 20 test -e has_started || report_setup_error "the job did not start within 20 s: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
+wait_until $hang_timeout test -e has_started || report_setup_error "the job did not start: $(tail -n 1 stderr)"
 metacomm testbed cut out away > /dev/null || report_setup_error "metacomm testbed cut failed"
-wait_until 35 grep -qx 5050 stdout && report_pass "the total is 5050, after $(wc -l < starts) process starts"
-report_failure "no total 35 s after the cut, and $(wc -l < starts) process starts; expected 5050 after 4 starts"
+wait_until $hang_timeout grep -qx 5050 stdout && report_pass "the total is 5050, after $(wc -l < starts) process starts"
+report_failure "no total after the cut, and $(wc -l < starts) process starts; expected 5050 after 4 starts"

@@ -54,7 +54,7 @@ C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\nstop_tags = [3]\n' > sites.toml
 sed -i '1i reissue_timeout = "2s"' sites.toml
-run_job 90 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 135 ] && report_pass "the sum is 135"
 report_failure "exit status $exit_status: $(grep -m 1 'fatal error' stderr)"

@@ -55,7 +55,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\nstop_tags = [3]\n' > sites.toml
-run_job 60 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 2141 ] || report_failure "exit status $exit_status, sum $(cat stdout): $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 46))

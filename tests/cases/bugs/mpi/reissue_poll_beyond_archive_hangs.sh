@@ -39,8 +39,8 @@ C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 sed -i '1i reissue_timeout = "2s"' sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 168 ] && report_pass "the total is 168"
 ((exit_status == 1)) && grep -q 'this worker was restarted' stderr && report_pass "refused: $(get_error_line)"
-report_failure "exit status $exit_status (124 is a timeout after 40 s); expected the total 168, or an error"
+report_failure "exit status $exit_status (124 is a timeout); expected the total 168, or an error"

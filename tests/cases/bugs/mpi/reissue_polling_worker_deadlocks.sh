@@ -51,9 +51,9 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
-run_job 20 --workers 1 -- ./model
+run_job $hang_timeout --workers 1 -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = 385 ] || report_setup_error "without [mpi_reissue], the exit status is $exit_status"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 2'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = 385 ] && report_pass "the total is 385"
-report_failure "exit status $exit_status (124 is a timeout after 20 s) and total '$(cat stdout)'; expected 0 and 385"
+report_failure "exit status $exit_status (124 is a timeout) and total '$(cat stdout)'; expected 0 and 385"

@@ -40,7 +40,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
 printf 'reissue_timeout = "2s"\n[[site]]\nname = "lab"\nworkers = 2\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 2 ] && report_pass "the count is 2"
 ((exit_status == 1)) && grep -q 'this worker was restarted' stderr && report_pass "refused, after the output $(cat stdout): $(grep -m 1 -o "this worker.*" stderr)"

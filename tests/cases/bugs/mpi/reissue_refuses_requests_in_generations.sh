@@ -48,7 +48,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2, 3]'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 45 ] && report_pass "the total is 45"
 report_failure "exit status $exit_status; expected the total 45: $(get_error_line)"

@@ -41,14 +41,14 @@ compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1'
 if [ "${CONTROL:-0}" != 1 ]; then
   sed -i '1i result_tolerance = 0' sites.toml
-  run_job 30 --config sites.toml -- ./model
+  run_job $hang_timeout --config sites.toml -- ./model
   ((exit_status == 1)) && grep -q varying_values stderr || report_failure "undeclared times gave exit status $exit_status"
   rm -r has_died
   sed -i 1d sites.toml
 fi
 echo 'varying_values = [1]' >> sites.toml
 sed -i '1i result_tolerance = inf' sites.toml
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 45 ] && report_pass "the total is 45"
 report_failure "exit status $exit_status: $(get_error_line)"

@@ -11,12 +11,12 @@ program=(sh -c 'echo $$ > "$HOME/pid"; if [ -e "$HOME/starts_slowly" ] && mkdir 
 write_site ssh 127.0.0.{2,3,4}
 printf '[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' >> sites.toml
 start_run 127.0.0.1
-wait_until 30 grep -qs started 127.0.0.1.log || report_setup_error "the job has not started within 30 s"
+wait_until $hang_timeout grep -qs started 127.0.0.1.log || report_setup_error "the job has not started"
 host_home=disks/127.0.0.4/home
 touch $host_home/starts_slowly
 kill -KILL "$(cat $host_home/pid)"
-wait_until 20 test -e $host_home/is_starting || report_setup_error "the rank was not restarted on its host"
+wait_until $hang_timeout test -e $host_home/is_starting || report_setup_error "the rank was not restarted on its host"
 is_control || rm -rf $host_home/.metacomm
-wait_for_exit 70
+wait_for_exit $hang_timeout
 [ $exit_status = 0 ] && grep -q sum=44850 127.0.0.1.log && report_pass "exit status 0, with the right sum"
 report_failure "exit status $exit_status: $(tail -n 1 127.0.0.1.log)"

@@ -50,7 +50,7 @@ C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1'
 sed -i '1i result_tolerance = inf' sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 111111 ] && report_pass "each task has one answer"
 ((exit_status == 1 || exit_status == 2)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"

@@ -62,7 +62,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1' 'persistent_tags = [3]' 'stop_tags = [4]'
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 5500 ] && report_pass "the total is 5500"
 report_failure "exit status $exit_status and total '$(cat stdout)' (expected 0 and 5500): $(get_error_line)"

@@ -50,7 +50,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 2 'task_tags = [1]' 'result_tags = [2]'
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 465 ] && report_pass "the total is 465"
 ((exit_status == 1 || exit_status == 2)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"

@@ -52,7 +52,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model ${WITHOUT_BROADCAST:+-DWITHOUT_BROADCAST}
 write_reissue_site 3 'task_tags = [1]' 'result_tags = [2]' 'task_messages = 1' 'result_messages = 1'
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 1830 ] && report_pass "the total is 1830"
 ((exit_status == 1 || exit_status == 2)) && [ -e has_died ] && report_pass "refused: $(get_error_line)"

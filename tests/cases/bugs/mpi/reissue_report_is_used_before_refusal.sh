@@ -36,7 +36,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DHAS_BARRIER="${HAS_BARRIER:-0}" -DTASK_LENGTH="${TASK_LENGTH:-1}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 [ "$(cat stdout)" = 55 ] && report_pass "the sum is 55"
 ((exit_status == 1)) && [ ! -s stdout ] && [ -e has_died ] && report_pass "refused: $(get_error_line)"

@@ -51,7 +51,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1' 'stateless_workers = true'
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 60300 ] ||
   report_failure "exit status $exit_status and total '$(cat stdout)' (expected 0 and 60300): $(get_error_line)"

@@ -50,7 +50,7 @@ C
 compile_program model.c model -DMAX_TASK_COUNT="(rank == 1 ? ${MAX_TASK_COUNT:-1000} : 1000)"
 printf '[[site]]\nname = "lab"\nworkers = 2\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
 [ "${CONTROL:-0}" != 1 ] || echo 'stop_tags = [9]' >> sites.toml
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 3280 ] || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 80))

@@ -52,7 +52,7 @@ C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 [ -n "${CONTROL:-}" ] || echo 'persistent_tags = [3]' >> sites.toml
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 [ -e has_died ] || report_setup_error "no worker was killed"
 wrong_count=$(tail -n 1 stdout)
 ((exit_status == 0)) && [ "$wrong_count" = 0 ] && report_pass "all 20 answers are correct"

@@ -58,7 +58,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DTASK_INDEX="${CONTROL:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 CONTROL=0 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 90 ] && report_pass "the total is 90"
-report_failure "exit status $exit_status (124 is a timeout after 20 s) and '$(cat stdout)'; expected the total 90: $(get_error_line)"
+report_failure "exit status $exit_status (124 is a timeout) and '$(cat stdout)'; expected the total 90: $(get_error_line)"

@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
-run_job 30 --config sites.toml -- ./model "${CONTROL:-0}"
+run_job $hang_timeout --config sites.toml -- ./model "${CONTROL:-0}"
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 820 ] || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 40))

@@ -36,7 +36,7 @@ compile_program model.c model
 echo 10 > restart.txt
 write_local_site 1
 echo '[mpi_reissue]' >> sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 1 || exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 11 ] && report_pass "the storage is 11"
 report_failure "exit status $exit_status; expected the storage 11, got $(cat stdout)"

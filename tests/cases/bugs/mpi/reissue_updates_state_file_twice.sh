@@ -70,7 +70,7 @@ echo '[mpi_reissue]' >> sites.toml
 run_model() {
   rm -rf out has_died restart.bin
   ! is_control || mkdir has_died
-  run_job 40 --config "$1" -- ./model "$2" "$3"
+  run_job $hang_timeout --config "$1" -- ./model "$2" "$3"
 }
 # require_total DESCRIPTION
 require_total() {

@@ -49,13 +49,13 @@ has_outcome() { grep -q '^result' 1.log || ! kill -0 "${node_pids[1]}" 2> /dev/n
 echo 100 > input
 start_node 1
 start_node 2
-wait_until 30 test -e started0 -a -e started1 || report_setup_error "the ranks did not start: $(tail -n 1 1.log)"
+wait_until $hang_timeout test -e started0 -a -e started1 || report_setup_error "the ranks did not start: $(tail -n 1 1.log)"
 stop_node 1
 echo 200 > input
 [ "${CONTROL:-0}" != 1 ] || { stop_node 2; start_node 2; }
 start_node 1
 touch gate
-wait_until 40 has_outcome
+wait_until $hang_timeout has_outcome
 grep -q '^result 100' 1.log && report_failure "rank 0 has received the result of the old input"
 [ "${CONTROL:-0}" != 1 ] || grep -q '^result 200' 1.log || report_failure "no result: $(tail -n 1 1.log)"
 report_pass "rank 0 has no old result: $(tail -n 1 1.log)"

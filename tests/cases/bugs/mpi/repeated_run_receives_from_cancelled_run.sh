@@ -36,18 +36,18 @@ write_two_sites 'hosts = ["10.9.0.2"]' "ssh_command = [\"$PWD/delayed_login\"]"
 program=("$PWD/model" "$PWD/input" "$PWD/has_started")
 
 echo 1 > input
-start_job 60 "${program[@]}"
-wait_until 20 test -e has_started || report_setup_error "rank 1 did not start within 20 s: $(tail -n 1 stderr)"
+start_job $hang_timeout "${program[@]}"
+wait_until $hang_timeout test -e has_started || report_setup_error "rank 1 did not start: $(tail -n 1 stderr)"
 [ "${CONTROL:-0}" = 1 ] || cut_off_host 2
-timeout 40 metacomm cancel out > /dev/null || report_setup_error "metacomm cancel failed"
+timeout $hang_timeout metacomm cancel out > /dev/null || report_setup_error "metacomm cancel failed"
 finish_job
 [ ! -s stdout ] || report_setup_error "the first launch was not cancelled in time"
 reconnect_host 2
 sleep 1
 
 echo 2 > input
-start_job 35 "${program[@]}"
+start_job $hang_timeout "${program[@]}"
 finish_job
-summary="exit status $exit_status (124 is a timeout after 35 s) and '$(cat stdout)'"
+summary="exit status $exit_status (124 is a timeout) and '$(cat stdout)'"
 ((exit_status == 0)) && [ "$(cat stdout)" = "result 200" ] && report_pass "$summary"
 report_failure "the second launch has $summary; expected 0 and 'result 200'"

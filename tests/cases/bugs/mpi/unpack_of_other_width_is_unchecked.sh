@@ -33,7 +33,7 @@ int main(int argc, char** argv) {
 }
 C
 build_size_type_job
-run_job 30 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = "7 9 2.5" ] && report_pass "the values are exact"
 ((exit_status == 1)) && [ "${CONTROL:-0}" != 1 ] && grep -q MPI_ERR_ stderr && report_pass "refused: $(grep -m 1 MPI_ERR_ stderr)"
 report_failure "exit status $exit_status and '$(cat stdout)'; expected '7 9 2.5' or an error"

@@ -24,6 +24,6 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 printf '[[site]]\nname = "home"\nworkers = 0\n[[site]]\nname = "legacy"\nworkers = 1\nabi = "ppc32"\n' > sites.toml
-run_job 20 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 0)) && report_pass "rank 0 has unpacked its own bytes"
 report_failure "exit status $exit_status: $(get_error_line)"

@@ -35,6 +35,6 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
-run_job 30 --workers 1 -- ./model
+run_job $hang_timeout --workers 1 -- ./model
 ((exit_status == 0)) && [ "$(cat stdout)" = "2 4 6 8" ] && report_pass "the sums are 2 4 6 8"
 report_failure "exit status $exit_status and the sums '$(cat stdout)'; expected 0 and '2 4 6 8'"

@@ -35,5 +35,5 @@ routing.set_roughness(7)
 results = metacomm.map(routing.compute_stage, {"flow": [1, 2, 3, 4]}, output="out", workers=2, progress=False)
 print(results["value"][2:].tolist())
 PYTHON
-script_timeout=120 run_script  # Up to six executions of 6 s follow each other.
+run_script
 report_script_outcome "[21.0, 28.0]" "workers use the library's default roughness for the new rows"

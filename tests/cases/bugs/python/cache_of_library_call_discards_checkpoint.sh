@@ -37,7 +37,7 @@ PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 require_refusal_without_declaration 0
 has_checkpoint() { find out -path '*/checkpoints/*' -type f -size +0 2> /dev/null | grep -q .; }
-(wait_until 25 has_checkpoint; touch may_die) &
+(wait_until $hang_timeout has_checkpoint; touch may_die) &
 run_script "${CONTROL:-0}"
 require_success script.py
 [ -d has_continued ] && report_pass "the unit has continued"

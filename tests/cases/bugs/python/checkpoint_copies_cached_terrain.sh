@@ -34,6 +34,6 @@ def simulate(scale):
 print(metacomm.map(simulate, {"scale": [1]}, output="out", config="sites.toml", progress=False)["value"][0])
 PYTHON
 printf 'checkpoint_interval = "200ms"\nspool_size = "64MiB"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
-timeout -k 5 60 python3 script.py "${CONTROL:-0}" > stdout 2> stderr || report_failure "exit status $?: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py "${CONTROL:-0}" > stdout 2> stderr || report_failure "exit status $?: $(tail -n 1 stderr)"
 [ -d has_continued ] && report_pass "the unit has continued"
 report_failure "the unit began again on day 0"

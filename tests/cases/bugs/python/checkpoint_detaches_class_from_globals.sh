@@ -32,7 +32,7 @@ print(metacomm.map(simulate, table, output="out", config="sites.toml", progress=
 PYTHON
 
 kill_worker() {
-  wait_until 20 has_status out "any(process['role'] == 'worker' for process in status['processes'])" || return
+  wait_until $hang_timeout has_status out "any(process['role'] == 'worker' for process in status['processes'])" || return
   sleep 4
   kill -KILL $(list_pids out "process['role'] == 'worker'") && touch worker_was_killed
 }

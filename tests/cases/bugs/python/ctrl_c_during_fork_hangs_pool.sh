@@ -21,5 +21,5 @@ with metacomm.Pool(output="out", workers=1, progress=False) as pool:
 print(results)
 PYTHON
 run_script "${CONTROL:-0}"
-((exit_status == 124 || exit_status == 137)) && report_failure "the call has not ended after 40 s: $(head -n 1 stderr)"
+((exit_status == 124 || exit_status == 137)) && report_failure "the call has not ended: $(head -n 1 stderr)"
 report_script_acceptance "[1, 2]" "the results"

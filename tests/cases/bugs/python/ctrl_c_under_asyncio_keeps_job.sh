@@ -25,7 +25,7 @@ else:
 PYTHON
 python3 script.py "${CONTROL:-0}" 2> stderr &
 script_pid=$!
-wait_until 30 has_status out "status['sites'][0]['running_count'] == 1" || report_setup_error "no unit has started"
+wait_until $hang_timeout has_status out "status['sites'][0]['running_count'] == 1" || report_setup_error "no unit has started"
 kill -INT $script_pid
 wait_until 15 has_status out "not status['processes']" || report_failure "the job still runs 15 s after Ctrl-C"
 report_pass "the job has stopped"

@@ -30,7 +30,7 @@ model.simulate.options["bounds"] = (0, 3) if sys.argv[1] == "1" else [0, 3]
 print(metacomm.map(model.simulate, {"rain": [1, 2]}, send=["model.simulate.options"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
 require_refusal_before_launch "${CONTROL:-0}"
-if ! timeout -k 5 60 python3 script.py "${CONTROL:-0}" > stdout 2> stderr; then
+if ! timeout -k 5 $hang_timeout python3 script.py "${CONTROL:-0}" > stdout 2> stderr; then
   report_failure "the script failed: $(tail -n 1 stderr)"
 fi
 [ "$(cat stdout)" = "[2, 3]" ] && report_pass "the workers have the option"

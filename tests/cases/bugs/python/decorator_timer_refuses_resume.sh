@@ -43,7 +43,7 @@ print(metacomm.map(model.simulate, {"rain": [1, 2]}, per_process=["model.route_f
 PYTHON
 [ "${CONTROL:-0}" != 1 ] || sed -i /reset_total/d script.py
 require_refusal_before_launch
-timeout -k 5 60 python3 script.py > stdout 2> stderr || report_setup_error "the first run failed: $(tail -n 1 stderr)"
-timeout -k 5 60 python3 script.py > stdout 2> stderr || report_failure "the resume failed: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr || report_setup_error "the first run failed: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr || report_failure "the resume failed: $(tail -n 1 stderr)"
 [ "$(cat stdout)" = "[2, 4]" ] && report_pass "the script has resumed"
 report_failure "the resume printed $(cat stdout); expected [2, 4]"

@@ -24,11 +24,11 @@ with metacomm.Pool(output="out", workers=2, progress=False, recompute=TOLERANCE 
 PYTHON
 python3 script.py 0 2> first_stderr &
 script_pid=$!
-wait_until 30 has_status out "sum(site['running_count'] for site in status['sites']) == 2" ||
+wait_until $hang_timeout has_status out "sum(site['running_count'] for site in status['sites']) == 2" ||
   report_setup_error "the first script has not started two units"
 kill -INT $script_pid
 wait $script_pid
 [ -z "${CONTROL:-}" ] || rm -rf out
 run_script 0.01
-((exit_status == 124)) && report_failure "the corrected script has no result after 40 s; it needs under 1 s"
+((exit_status == 124)) && report_failure "the corrected script has not ended"
 report_script_outcome "[0, 2, 4, 6, 8, 10]" "the results of the corrected function"

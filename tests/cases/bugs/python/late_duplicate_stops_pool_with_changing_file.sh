@@ -33,10 +33,10 @@ print(totals)
 PYTHON
 
 pause_gateway() {
-  wait_until 20 has_status out "status['sites'][1]['running_count'] > 0" || return
+  wait_until $hang_timeout has_status out "status['sites'][1]['running_count'] > 0" || return
   local gateway_pids=$(list_pids out "process['role'] == 'gateway' and process['site'] == 'remote'")
   kill -STOP $gateway_pids
-  wait_until 15 has_status out "status['unit_count'] > 4" && touch gateway_was_paused
+  wait_until $hang_timeout has_status out "status['unit_count'] > 4" && touch gateway_was_paused
   kill -CONT $gateway_pids
 }
 [ -n "${CONTROL:-}" ] || pause_gateway &

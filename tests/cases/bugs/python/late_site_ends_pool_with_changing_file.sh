@@ -25,13 +25,13 @@ if __name__ == "__main__":
                 pathlib.Path("gate").touch()
             assert sum(pool.map(simulate_member, [1, 2, 3, 4])) == 10 * rain
 PYTHON
-timeout -k 5 35 python3 script.py > stdout 2> stderr &
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr &
 script_pid=$!
 # shellcheck disable=SC2317,SC2329 # wait_until calls it.
 has_outcome() {
   ! kill -0 "$script_pid" 2> /dev/null || (($(metacomm export out --provenance 2> /dev/null | grep -c ,away,) >= 50))
 }
-wait_until 30 has_outcome || report_setup_error "the second site has not saved 50 results"
+wait_until $hang_timeout has_outcome || report_setup_error "the second site has not saved 50 results"
 touch stop
 wait "$script_pid"
 exit_status=$?

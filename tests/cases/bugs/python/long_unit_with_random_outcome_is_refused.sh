@@ -15,7 +15,7 @@ def sample_failure(seconds):
 metacomm.map(sample_failure, {"seconds": [int(sys.argv[2])]}, output=sys.argv[1], workers=1, progress=False)
 PYTHON
 for index in {1..16}; do
-  timeout -k 5 90 python3 script.py "out$index" $((${CONTROL:-0} ? 0 : 5)) 2>> stderr && echo "$index" >> successes &
+  timeout -k 5 $hang_timeout python3 script.py "out$index" $((${CONTROL:-0} ? 0 : 5)) 2>> stderr && echo "$index" >> successes &
 done
 wait
 refused_count=$(grep -c '^metacomm.errors.RefusedError: ' stderr)

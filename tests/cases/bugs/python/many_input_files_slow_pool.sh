@@ -24,7 +24,7 @@ with metacomm.Pool(workers=1, output="out", progress=False) as pool:
     times = sorted(pool.map(read_gauge, [0] * 1500 if sys.argv[1] == "1" else range(1500)))
     print(early_time, measure_call_microseconds(pool), round(1e4 * (times[-1] - times[-101])))
 PYTHON
-timeout -k 5 90 python3 script.py "${CONTROL:-0}" > stdout 2> stderr || report_setup_error "exit status $?: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py "${CONTROL:-0}" > stdout 2> stderr || report_setup_error "exit status $?: $(tail -n 1 stderr)"
 read -r early_time late_time item_time < stdout
 summary="a call takes $early_time us of processor time before, and $late_time us afterwards; a late item takes $item_time us"
 ((late_time <= 10 * early_time)) && report_pass "$summary"

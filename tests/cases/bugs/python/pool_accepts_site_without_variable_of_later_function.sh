@@ -29,5 +29,5 @@ if __name__ == "__main__":
         compute_until_away_saves(pool, spin_up)
         print(len(set(compute_until_away_saves(pool, read_scale))))
 PYTHON
-script_timeout=120 run_script
+run_script
 report_script_outcome 1 "the count of distinct values of RAIN_SCALE in the results"

@@ -31,7 +31,7 @@ with metacomm.Pool(output="out", workers=1, progress=False) as pool:
 PYTHON
 mkdir gauges
 for index in {0..5999}; do echo 0 > "gauges/$index.txt"; done
-if ! timeout -k 5 60 python3 script.py "${CONTROL:-0}" > stdout 2> stderr; then
+if ! timeout -k 5 $hang_timeout python3 script.py "${CONTROL:-0}" > stdout 2> stderr; then
   grep -q RefusedError stderr && report_failure "refused after the values [$(xargs < stdout)]: $(tail -n 1 stderr)"
   report_setup_error "the script failed: $(tail -n 1 stderr)"
 fi

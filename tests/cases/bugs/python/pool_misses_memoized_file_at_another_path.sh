@@ -40,5 +40,5 @@ if __name__ == "__main__":
         pathlib.Path("gauges/0.txt").write_text("0")
         print(sum(compute_until_away_saves(pool, 4)))
 PYTHON
-script_timeout=120 run_script "${CONTROL:-0}"
+run_script "${CONTROL:-0}"
 report_script_outcome 0 "the count of results from the outdated file"

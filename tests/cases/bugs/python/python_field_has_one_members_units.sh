@@ -16,7 +16,7 @@ data: time = 0, 1, 2 ; flow = 1, 5, 2 ;
 }
 CDL
 printf 'year\n2010\n%s\n' "$([ "${CONTROL:-}" = 1 ] && echo 2010 || echo 2020)" > table.csv
-run_job 30 --workers 1 --table table.csv --template storm.cdl.tpl --output-array flow=storm.nc,variable=flow -- \
+run_job $hang_timeout --workers 1 --table table.csv --template storm.cdl.tpl --output-array flow=storm.nc,variable=flow -- \
   ncgen -o storm.nc storm.cdl
 require_success "the run"
 cat > script.py <<'PYTHON'

@@ -25,6 +25,6 @@ finish_job_without_origin
 is_control || rm -rf disks/127.0.0.1
 restore_host 127.0.0.1
 start_script
-wait_for_exit 50
+wait_for_exit $hang_timeout
 grep -q '^metacomm.errors.RefusedError' 127.0.0.1.log && report_pass "refused: $(tail -n 1 127.0.0.1.log)"
 report_kept_results

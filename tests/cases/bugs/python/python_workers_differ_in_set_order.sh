@@ -17,7 +17,7 @@ def simulate(x):
 if __name__ == "__main__":
     metacomm.map(simulate, {"x": range(8)}, output="out", progress=False)
 PYTHON
-run_job 60 --workers 4 -- python3 script.py
+run_job $hang_timeout --workers 4 -- python3 script.py
 ((exit_status == 2)) || grep -q '^metacomm.errors.RefusedError' stderr && report_pass "refused: $(tail -n 1 stderr)"
 require_success "the run"
 order_count=$(metacomm export out | tail -n +2 | cut -d, -f4-15 | sort -u | wc -l)

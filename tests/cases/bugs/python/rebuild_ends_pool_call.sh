@@ -18,6 +18,6 @@ if __name__ == "__main__":
         print(sum(pool.map(simulate, range(10))))
 PYTHON
 install_model 1
-(wait_until 30 has_status out "status['saved_count'] >= 1" && { is_control || install_model 2; }; release_barrier) &
+(wait_until $hang_timeout has_status out "status['saved_count'] >= 1" && { is_control || install_model 2; }; release_barrier) &
 run_script
 report_script_acceptance 10 "a call whose model is replaced"

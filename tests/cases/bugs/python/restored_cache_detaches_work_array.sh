@@ -37,6 +37,6 @@ PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 require_refusal_without_declaration
 [ "${CONTROL:-0}" != 1 ] || mkdir has_died
-timeout -k 5 60 python3 script.py > stdout 2> stderr || report_setup_error "the script failed: $(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr || report_setup_error "the script failed: $(tail -n 1 stderr)"
 [ "$(cat stdout)" = 840.0 ] && report_pass "the total is 840.0"
 report_failure "the total is $(cat stdout); expected 840.0"

@@ -25,7 +25,7 @@ with metacomm.Pool(output="out", workers=2, progress=False) as pool:
 PYTHON
 
 run_second_script() {
-  wait_until 20 test -e is_in_callback && timeout -k 1 20 python3 script.py 1001 > second_stdout 2> second_stderr
+  wait_until $hang_timeout test -e is_in_callback && timeout -k 1 $hang_timeout python3 script.py 1001 > second_stdout 2> second_stderr
 }
 [ -n "${CONTROL:-}" ] || run_second_script &
 run_script 1

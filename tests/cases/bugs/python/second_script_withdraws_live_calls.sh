@@ -18,14 +18,14 @@ with metacomm.Pool(output="out", workers=2, progress=False) as pool:
 PYTHON
 
 run_second_script() {
-  wait_until 20 has_status out "status['saved_count'] >= 3" || return
+  wait_until $hang_timeout has_status out "status['saved_count'] >= 3" || return
   for attempt in 1 2 3 4 5 6; do
     has_status out "status['unit_count'] == 60 and status['saved_count'] < 50" || return
-    timeout -k 1 10 python3 script.py 1 >> second_stdout 2>> second_stderr
+    timeout -k 1 $hang_timeout python3 script.py 1 >> second_stdout 2>> second_stderr
   done
 }
 [ -n "${CONTROL:-}" ] || run_second_script &
 run_script 60
 ((exit_status == 124)) &&
-  report_failure "the first script has not ended after 40 s; $(metacomm status out | grep -o '^saved [0-9]* of [0-9]*')"
+  report_failure "the first script has not ended; $(metacomm status out | grep -o '^saved [0-9]* of [0-9]*')"
 report_script_acceptance "3540" "the sum of the first script's results"

@@ -24,8 +24,8 @@ for round in 1 2 3 4 5; do
   for pair in 0 1 2 3 4 5 6 7; do
     start_ms=$(($(date +%s%3N) + 1000 + 300 * pair))
     second_start_ms=$((start_ms + $([ -n "${CONTROL:-}" ] && echo 2000 || echo $((pair / 2)))))
-    timeout -k 1 20 python3 script.py 1 "out_$round$pair" "${start_ms}e-3" >> stdout 2>> stderr &
-    timeout -k 1 20 python3 script.py 10 "out_$round$pair" "${second_start_ms}e-3" >> stdout 2>> stderr &
+    timeout -k 1 $hang_timeout python3 script.py 1 "out_$round$pair" "${start_ms}e-3" >> stdout 2>> stderr &
+    timeout -k 1 $hang_timeout python3 script.py 10 "out_$round$pair" "${second_start_ms}e-3" >> stdout 2>> stderr &
   done
   wait
   wrong_line=$(awk '$2 != $4' stdout | head -n 1)

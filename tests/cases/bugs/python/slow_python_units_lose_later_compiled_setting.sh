@@ -33,5 +33,5 @@ routing.set_roughness(7)
 results = metacomm.map(routing.compute_stage, {"flow": [1, 2]}, output="out", workers=2, progress=False, recompute=True)
 print(results["value"][:].tolist())
 PYTHON
-script_timeout=120 run_script  # Up to six executions of 6 s follow each other.
+run_script
 report_script_outcome "[7.0, 14.0]" "workers use the library's default roughness"

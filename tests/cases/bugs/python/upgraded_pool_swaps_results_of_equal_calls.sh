@@ -23,11 +23,11 @@ python3 -c 'import sys; print(sys.stdin.read().split("MODULE = ")[1].split(3 * c
   < "$cases_directory/../released_runs/python_runs.py" > model.py
 tar -xf "$cases_directory/../released_runs/0.3.0/python_interrupted.tar.xz" pool || report_setup_error "tar failed"
 [ "${CONTROL:-0}" = 1 ] || mkdir uses_copy
-timeout -k 5 60 python3 script.py > stdout 2> stderr || report_setup_error "$(tail -n 1 stderr)"
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr || report_setup_error "$(tail -n 1 stderr)"
 rm -rf uses_copy
 mkdir is_resumed
 for index in 1 2; do
-  timeout -k 5 60 python3 script.py > "stdout$index" 2> stderr || report_failure "resume $index: $(tail -n 1 stderr)"
+  timeout -k 5 $hang_timeout python3 script.py > "stdout$index" 2> stderr || report_failure "resume $index: $(tail -n 1 stderr)"
 done
 cmp -s stdout1 stdout2 && report_pass "both resumes printed $(xargs < stdout1)"
 report_failure "the second resume printed $(xargs < stdout2); expected $(xargs < stdout1)"

@@ -21,6 +21,6 @@ PYTHON
 unset PYTHONHASHSEED
 script_directory=$PWD/
 [ "${CONTROL:-0}" = 0 ] || script_directory=
-run_job 40 --workers 2 -- python3 "${script_directory}script.py"
+run_job $hang_timeout --workers 2 -- python3 "${script_directory}script.py"
 ((exit_status == 0)) && [ "$(cat stdout)" = "[2, 4, 6]" ] && report_pass "the values equal those of a serial loop"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

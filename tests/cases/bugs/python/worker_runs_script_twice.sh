@@ -17,6 +17,6 @@ if __name__ == "__main__":
 PYTHON
 unset PYTHONHASHSEED
 [ "${CONTROL:-0}" = 0 ] || export PYTHONHASHSEED=0
-run_job 40 --workers 2 -- python3 script.py
+run_job $hang_timeout --workers 2 -- python3 script.py
 ((exit_status == 0)) && [ "$(cat stdout)" = "[2, 4, 6]" ] && report_pass "the values equal those of a serial loop"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

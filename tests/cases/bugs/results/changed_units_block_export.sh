@@ -21,11 +21,11 @@ int main(void) {
 }
 C
 compile_program model.c model -DBUILD_NUMBER=1 '-DFLOW_UNITS="m3/s"'
-run_job 25 --workers 1 -- ./model
+run_job $hang_timeout --workers 1 -- ./model
 require_success "the first run"
 metacomm retry out --units 2-3 > /dev/null 2>&1 || report_setup_error "retry has failed"
 compile_program model.c model -DBUILD_NUMBER=2 "-DFLOW_UNITS=\"$(is_control && echo m3/s || echo m3 s-1)\""
-resume_job 25 --workers 1 --accept-changes -- ./model
+resume_job $hang_timeout --workers 1 --accept-changes -- ./model
 ((exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"
 require_success "the resume"
 metacomm verify out > /dev/null 2>&1 || report_setup_error "verify has failed"

@@ -12,7 +12,7 @@ grid=depth.${FORMAT:-tif}
 [ -z "${CONTROL:-}" ] || grid=depth.nc
 gdal_translate -q -ot Float32 -a_srs EPSG:32616 source.asc "$grid" || report_setup_error "GDAL cannot write $grid"
 printf 'x\n1\n' > table.csv
-run_job 60 --workers 1 --table table.csv --discard-stdout --output-array "depth=$grid${CONTROL:+,variable=Band1}" -- cp "$PWD/$grid" .
+run_job $hang_timeout --workers 1 --table table.csv --discard-stdout --output-array "depth=$grid${CONTROL:+,variable=Band1}" -- cp "$PWD/$grid" .
 [ $exit_status = 0 ] || report_setup_error "the run has status $exit_status: $(tail -n 1 stderr)"
 metacomm summarize out --field depth --output summary.nc 2> /dev/null || report_setup_error "summarize has failed"
 

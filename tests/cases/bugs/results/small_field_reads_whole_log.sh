@@ -6,7 +6,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 (echo x; seq 10) > table.csv
 grid_options=(--output-array depth=depth.bin,type=float,shape=1000x2000)
 [ -z "${CONTROL:-}" ] || grid_options=()
-run_job 60 --workers 2 --table table.csv --discard-stdout --output-column peak=-,shape=scalar "${grid_options[@]}" -- \
+run_job $hang_timeout --workers 2 --table table.csv --discard-stdout --output-column peak=-,shape=scalar "${grid_options[@]}" -- \
   sh -c 'head -c 8000000 /dev/urandom > depth.bin; echo {x}'
 [ $exit_status = 0 ] || report_setup_error "the run has status $exit_status: $(tail -n 1 stderr)"
 read_bytes=$(sh -c 'metacomm export out --fields peak > peaks.csv 2>&1; sed -n "s/^rchar: //p" /proc/$$/io')

@@ -5,7 +5,7 @@ source "$(dirname "$0")/../../lib/serial.sh"
 
 write_table 4
 cp table.csv original.csv
-run_job 40 --workers 2 --table table.csv --output-column flow=flow.txt -- sh -c 'echo {x} > flow.txt'
+run_job $hang_timeout --workers 2 --table table.csv --output-column flow=flow.txt -- sh -c 'echo {x} > flow.txt'
 require_success "the run"
 arguments=(summarize --field flow)
 [ -z "${CONTROL:-}" ] || arguments=(export)

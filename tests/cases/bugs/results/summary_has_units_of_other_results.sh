@@ -26,10 +26,10 @@ years=(2020 "$(select_variant 2050 2020)")
 
 for index in 0 1; do
   write_member_output 1.nc "${units[1 - index]}" "${years[1 - index]}"
-  run_job 25 "${arguments[@]}"
+  run_job $hang_timeout "${arguments[@]}"
   require_success "the first run"
   write_member_output 1.nc "${units[index]}" "${years[index]}"
-  resume_job 25 --recompute "${arguments[@]}"
+  resume_job $hang_timeout --recompute "${arguments[@]}"
   require_success "the run with --recompute"
   metacomm summarize out --field q --output summary.nc 2> /dev/null || report_setup_error "summarize failed"
   metacomm export out --output export.nc 2> /dev/null || report_setup_error "export failed"
@@ -41,7 +41,7 @@ done
 
 printf 'x\n0\n1\n' > table.csv
 for index in 0 1; do write_member_output $index.nc "${units[index]}" 2020; done
-run_job 25 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 require_success "the run of two members"
 for index in 0 1; do
   metacomm summarize out --field q --units $index --output summary.nc 2> /dev/null || report_setup_error "summarize failed"

@@ -18,7 +18,7 @@ int main() {
 }
 CPP
 mpicxx.metacomm -DVARIES="$(is_control && echo 0 || echo 1)" model.cc -o model || report_setup_error "model.cc does not compile"
-run_job 40 --workers 1 -- ./model
+run_job $hang_timeout --workers 1 -- ./model
 require_success "the run"
 metacomm summarize out --field peaks.value --output summary.nc 2> stderr
 exit_status=$?

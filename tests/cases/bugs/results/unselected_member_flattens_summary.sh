@@ -11,7 +11,7 @@ printf "ncols 3\nnrows 2\n$header\n1 2 3\n4 5 6\n" > 1.asc
 printf "ncols 1\nnrows 1\n$header\n0\n" > 0.asc
 [ -z "${CONTROL:-}" ] || cp 1.asc 0.asc
 printf 'is_wet\n0\n1\n1\n' > table.csv
-run_job 60 --workers 1 --table table.csv --discard-stdout --input '{is_wet}.asc:source.asc' \
+run_job $hang_timeout --workers 1 --table table.csv --discard-stdout --input '{is_wet}.asc:source.asc' \
   --output-array depth=depth.asc -- cp source.asc depth.asc
 [ $exit_status = 0 ] || report_setup_error "the run has status $exit_status: $(tail -n 1 stderr)"
 metacomm summarize out --field depth --where is_wet=1 --output summary.nc 2> stderr ||

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 -9999 3 -9999 5 > table.csv
 output=peak=-,shape=scalar$([ -n "${CONTROL:-}" ] || echo ,missing=-9999)
-run_job 30 --workers 2 --table table.csv --output-column "$output" --discard-stdout -- echo '{x}'
+run_job $hang_timeout --workers 2 --table table.csv --output-column "$output" --discard-stdout -- echo '{x}'
 ((exit_status == 0)) || report_setup_error "the run has exit status $exit_status"
 (($(count_saved_rows out '$4 == -9999') == 2)) || report_setup_error "the export does not show the marker"
 

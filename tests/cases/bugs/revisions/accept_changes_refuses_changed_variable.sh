@@ -15,7 +15,7 @@ command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
 RAIN_SCALE=10 start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
-RAIN_SCALE=20 resume_job 60 --accept-changes "${command[@]}"
+RAIN_SCALE=20 resume_job $hang_timeout --accept-changes "${command[@]}"
 mislabelled_count=$(metacomm export out --provenance 2> /dev/null | "$python" -c '
 import csv, sys
 print(sum(row["revision"] == "1" and int(row["stdout"]) != 10 * int(row["x"]) for row in csv.DictReader(sys.stdin)))')

@@ -17,15 +17,15 @@ export_results() { run_on_host $1 metacomm export "$output_directory" 2> /dev/nu
 export_results 127.0.0.4 > saved.csv
 (($(wc -l < saved.csv) == 200)) || report_setup_error "the replica does not export 200 results"
 has_no_processes() { [ -z "$(list_host_pids 127.0.0.4)" ]; }
-wait_until 20 has_no_processes
+wait_until $hang_timeout has_no_processes
 
 restore_host 127.0.0.1
 [ -n "${CONTROL:-}" ] || table_options+=(--check 'grep -q done')
 start_run 127.0.0.1 "${table_options[@]}"
-wait_for_exit 45 || report_setup_error "run has not ended within 45 s"
+wait_for_exit $hang_timeout || report_setup_error "run has not ended"
 if grep -q 'repeat this command' 127.0.0.1.log; then
   start_run 127.0.0.1 "${table_options[@]}"
-  wait_for_exit 45 || report_setup_error "the repeated run has not ended within 45 s"
+  wait_for_exit $hang_timeout || report_setup_error "the repeated run has not ended"
 fi
 [ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 export_results 127.0.0.1 > resumed.csv

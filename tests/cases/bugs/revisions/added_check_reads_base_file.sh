@@ -13,10 +13,10 @@ printf '%s\n' x 1 2 3 4 > table.csv
 arguments=(--workers 2 --table table.csv --shared-input model:. --output-column y=y.txt --discard-stdout -- sh -c '
   if [ {x} = 3 ]; then echo "Solver diverged" > model.lst; echo 0 > y.txt
   else echo "Normal termination" > model.lst; echo $(({x} * $(cat factor.txt))) > y.txt; fi')
-run_job 30 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 
-resume_job 30 --check 'grep -q "Normal termination" model.lst' "${arguments[@]}"
+resume_job $hang_timeout --check 'grep -q "Normal termination" model.lst' "${arguments[@]}"
 diverged_count=$(count_saved_rows out '$4 == 0')
 ((exit_status == 0 && diverged_count > 0)) &&
   report_failure "the resume with --check has status 0, and the diverged member is still saved"

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 printf '%s\n' x 1 2 3 4 5 6 7 8 > table.csv
 printf '#!/bin/sh\nif [ "$1" = 7 ]; then printf DIVERGED; else printf converged; fi\n' > model
 chmod +x model
-resume_table() { resume_job 30 --workers 2 --table table.csv "$@" -- ./model '{x}'; }
+resume_table() { resume_job $hang_timeout --workers 2 --table table.csv "$@" -- ./model '{x}'; }
 
 resume_table
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"

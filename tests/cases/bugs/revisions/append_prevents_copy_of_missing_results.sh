@@ -29,7 +29,7 @@ rm hold
 wait_for_host_status 127.0.0.2 "status['state'] == 'complete'"
 change_partition del 127.0.0.1 127.0.0.2 127.0.0.3
 command_pid=$first_pid
-wait_for_exit 60 || report_failure "the command has not ended"
+wait_for_exit $hang_timeout || report_failure "the command has not ended"
 
 row_count=$(run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null | grep -c ,saved,)
 summary="exit status $exit_status, $row_count of 12 results"

@@ -14,14 +14,14 @@ printf '%s\n' x 1 2 3 4 > "$table"
 arguments=(--quiet --output out --workers 2 --table "$table" -- catchment/run.sh '{x}')
 exec {lock_descriptor}> member.lock
 flock $lock_descriptor
-timeout -k 5 50 metacomm run "${arguments[@]}" > run.log 2>&1 {lock_descriptor}>&- &
-wait_until 20 has_status out "status['running_count'] > 0" || report_setup_error "no member has started"
+timeout -k 5 $hang_timeout metacomm run "${arguments[@]}" > run.log 2>&1 {lock_descriptor}>&- &
+wait_until $hang_timeout has_status out "status['running_count'] > 0" || report_setup_error "no member has started"
 
 printf '%s\n' 5 6 >> "$table"
-timeout -k 5 30 metacomm run --append "${arguments[@]}" > append.log 2>&1 {lock_descriptor}>&- &
+timeout -k 5 $hang_timeout metacomm run --append "${arguments[@]}" > append.log 2>&1 {lock_descriptor}>&- &
 append_pid=$!
 is_append_decided() { ! kill -0 $append_pid 2> /dev/null || has_status out "status['unit_count'] == 6"; }
-wait_until 20 is_append_decided
+wait_until $hang_timeout is_append_decided
 flock -u $lock_descriptor
 wait $append_pid
 exit_status=$?

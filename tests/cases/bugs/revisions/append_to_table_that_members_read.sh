@@ -12,13 +12,13 @@ mv model.sh catchment
 write_local_site 1 'order = "id"'
 arguments=(--config sites.toml --table catchment/table.csv -- sh catchment/model.sh '{x}')
 start_job "${arguments[@]}"
-wait_until 30 has_status out "status['running_count'] > 0" || report_setup_error "no member has started"
+wait_until $hang_timeout has_status out "status['running_count'] > 0" || report_setup_error "no member has started"
 ! is_control || wait_for_saved_count out 10
 unit_count=$(wc -l < catchment/table.csv)
 echo 13 >> catchment/table.csv
 start_job --append "${arguments[@]}"
 is_append_decided() { ! kill -0 $job_pid 2> /dev/null || has_status out "status['unit_count'] == $unit_count"; }
-wait_until 30 is_append_decided
+wait_until $hang_timeout is_append_decided
 release_barrier
 wait_for_job
 report_job_outcome '$4 == $3' "lack their row"

@@ -18,7 +18,7 @@ wait_for_saved_count out 10
 seq 13 20 >> catchment/table.csv
 start_job --append "${arguments[@]}"
 is_append_decided() { ! kill -0 "$job_pid" 2> /dev/null || has_status out "status['unit_count'] == 20"; }
-wait_until 30 is_append_decided
+wait_until $hang_timeout is_append_decided
 release_barrier
 wait_for_job
 report_job_outcome '$4 == $3' "come from the table without their row"

@@ -11,9 +11,9 @@ echo "printf \$((\$(cat $PWD/data/corrected\$2.txt 2> /dev/null || cat $PWD/data
 is_control || echo "echo done > $PWD/reports/\$1.txt" >> model.sh
 (echo x,year; seq -f %g,2020 6) > table.csv
 command=(--workers 1 --table table.csv -- sh model.sh {x} {year})
-run_job 25 "${command[@]}"
+run_job $hang_timeout "${command[@]}"
 require_success "the first run"
 echo 20 > data/corrected2020.txt
 seq -f %g,2020 7 12 >> table.csv
-resume_job 30 --append "${command[@]}"
+resume_job $hang_timeout --append "${command[@]}"
 report_job_outcome '$5 == 10 * $3' "come from the corrected file"

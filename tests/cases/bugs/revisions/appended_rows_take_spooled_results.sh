@@ -20,7 +20,7 @@ ssh_command = ["$work_directory/mock_ssh"]
 CONFIG
 write_table() { { echo x; seq 4; seq "$@"; } > table.csv; }
 run_table() {
-  run_on_origin timeout -k 5 50 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- sh -c 'sleep 5; printf %s $(({x} * 10))'
 }
 write_table 0

@@ -11,10 +11,10 @@ echo "sleep 0.1; printf \$((\$(cat $PWD/data/rain\$2.txt) * \$1))" > model.sh
 is_control || echo "echo done > $PWD/reports/\$1.txt" >> model.sh
 (echo x,year; seq -f %g,2020 6) > table.csv
 command=(--workers 1 --table table.csv -- sh model.sh {x} {year})
-run_job 25 "${command[@]}"
+run_job $hang_timeout "${command[@]}"
 require_success "the first run"
 echo 20 > data/rain2021.txt
 seq -f %g,2021 7 12 >> table.csv
-resume_job 30 --append "${command[@]}"
+resume_job $hang_timeout --append "${command[@]}"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$5 == ($4 == 2020 ? 10 : 20) * $3' "are wrong"

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 write_ssh_site
 printf '%s\n' x 1 2 3 4 5 6 > table.csv
 run_table() {
-  run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" --output-column y=y.txt --discard-stdout -- sh -c 'sleep 1; echo $(({x} * 10)) > y.txt'
 }
 run_table || report_setup_error "the first run has exit status $?"

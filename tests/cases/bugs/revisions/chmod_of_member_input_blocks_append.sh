@@ -11,14 +11,14 @@ echo "head -n 1 rain.txt > flow.txt; [ \$1 != 4 ] || until [ -e $PWD/continue ];
 run_arguments=(--quiet --output out --workers 2 --table table.csv --input 'rain/{x}.txt:rain.txt'
   --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}')
 write_table 4
-timeout -k 5 50 metacomm run "${run_arguments[@]}" 2> first_stderr &
+timeout -k 5 $hang_timeout metacomm run "${run_arguments[@]}" 2> first_stderr &
 wait_for_saved_count out 3
 [ -n "${CONTROL:-}" ] || chmod -R g+w rain
 write_table 8
-timeout -k 5 40 metacomm run --append "${run_arguments[@]}" 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --append "${run_arguments[@]}" 2> stderr &
 append_pid=$!
 has_answer() { ! kill -0 $append_pid 2> /dev/null || has_status out "status['unit_count'] == 8"; }
-wait_until 30 has_answer || report_setup_error "--append has no effect"
+wait_until $hang_timeout has_answer || report_setup_error "--append has no effect"
 touch continue
 wait $append_pid
 exit_status=$?

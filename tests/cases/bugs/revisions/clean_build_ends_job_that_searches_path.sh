@@ -17,7 +17,7 @@ SH
 write_table 20
 write_local_site 1 'order = "id"'
 PATH=$PWD/installed/bin:$PWD/build/bin:$PATH start_job --config sites.toml --table table.csv -- bash model.sh {x}
-wait_until 40 test -e started || report_setup_error "member 11 has not started"
+wait_until $hang_timeout test -e started || report_setup_error "member 11 has not started"
 if ! is_control; then
   sed s/10/20/ build/bin/model > installed/bin/model
   chmod +x installed/bin/model

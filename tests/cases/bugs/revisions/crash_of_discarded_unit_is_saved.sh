@@ -44,9 +44,9 @@ SOURCE
 compile_program model.c model
 printf 'max_attempts = 1\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch starts
-timeout 100 metacomm run --quiet --config sites.toml --output out -- ./model $((1 - ${CONTROL:-0})) 2> stderr &
+timeout $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model $((1 - ${CONTROL:-0})) 2> stderr &
 run_pid=$!
-wait_until 20 grep -q 'unit 1 input -1' starts || report_setup_error "unit 1 did not start"
+wait_until $hang_timeout grep -q 'unit 1 input -1' starts || report_setup_error "unit 1 did not start"
 touch is_repaired
 metacomm retry out --units 0 --yes > /dev/null || report_setup_error "retry has failed"
 wait $run_pid

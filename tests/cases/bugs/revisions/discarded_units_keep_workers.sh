@@ -41,10 +41,10 @@ compile_program model.c model
 touch starts
 metacomm run --quiet --workers 2 --output out -- ./model $((${CONTROL:-0} ? 5 : 100000)) 2> stderr &
 have_diverged() { (($(grep -c 'input -1' starts) >= 2)); }
-wait_until 20 have_diverged || report_setup_error "the second round did not start"
+wait_until $hang_timeout have_diverged || report_setup_error "the second round did not start"
 touch is_repaired
 metacomm retry out --units 0 --yes > /dev/null || report_setup_error "retry has failed"
-wait_until 40 has_status out "status['state'] == 'complete'"
+wait_until $hang_timeout has_status out "status['state'] == 'complete'"
 
 summary="$(query_status out "'state {state}, saved_count {saved_count} of {unit_count}'.format(**status)");"
 summary+=" executions: $(paste -sd , starts)"

@@ -13,11 +13,11 @@ touch -d '1 hour ago' model/*
 (echo x,basin; seq -f %g,1 6) > table.csv
 run_arguments=(--workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout
   -- sh -e run.sh '{x}' '{basin}')
-run_job 25 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 sleep 1
 [ -n "${CONTROL:-}" ] || echo 2 > model/basin_2.txt
 seq -f %g,2 7 12 >> table.csv
-resume_job 25 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 ((exit_status == 0 && $(count_saved_rows out '$5 == $4') == 12)) && report_pass "all 12 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

@@ -22,6 +22,6 @@ run_table --append 2> second.log &
 second_pid=$!
 has_three_units() { has_status out "status['unit_count'] == 3"; }
 has_outcome() { has_three_units || ! kill -0 $second_pid 2> /dev/null; }
-wait_until 20 has_outcome
+wait_until $hang_timeout has_outcome
 has_three_units && report_pass "the job has 3 units"
 report_failure "the job has 2 units: $(head -n 1 second.log | cut -c 1-130)"

@@ -30,7 +30,7 @@ C
 compile_program model.c model
 saved_count=$((${CONTROL:-0} ? 50 : 150))
 printf 'order = "id"\n[[site]]\nname = "lab"\nworkers = 2\n' > sites.toml
-timeout -k 5 50 metacomm run --quiet --config sites.toml --output out -- ./model $((saved_count + 20)) > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model $((saved_count + 20)) > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out $saved_count
 metacomm limit out 128 > /dev/null 2>&1 || report_setup_error "limit failed"

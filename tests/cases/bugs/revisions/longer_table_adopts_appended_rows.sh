@@ -9,7 +9,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # The observer ignores paths below /proc.
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- \
     sh -c "while test {x} -gt 2 -a -e /proc/$$/cwd/hold; do sleep 0.1; done; printf %s {x}"
 }

@@ -25,12 +25,12 @@ if ! is_control; then
   touch before_append
   start_run 127.0.0.1 "${options[@]}"
   has_new_table() { [ -n "$(find disks/127.0.0.3 -name table.bin -newer before_append 2> /dev/null)" ]; }
-  wait_until 30 has_new_table || report_setup_error "the replica has not received the table"
+  wait_until $hang_timeout has_new_table || report_setup_error "the replica has not received the table"
 fi
 kill_host 127.0.0.1
-wait_until 30 has_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['state'] == 'paused'" ||
-  report_failure "no takeover within 30 s"
+wait_until $hang_timeout has_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['state'] == 'paused'" ||
+  report_failure "no replica has taken over"
 run_on_host 127.0.0.3 metacomm resume "$output_directory" > /dev/null
-wait_until 60 has_host_status 127.0.0.3 "status['state'] == 'complete' and status['saved_count'] in (150, 170)" &&
+wait_until $hang_timeout has_host_status 127.0.0.3 "status['state'] == 'complete' and status['saved_count'] in (150, 170)" &&
   report_pass "a replica has completed $(query_host_status 127.0.0.3 "status['saved_count']") rows"
-report_failure "not complete within 60 s: $(query_host_status 127.0.0.3 "status['state'], status['message']")"
+report_failure "not complete: $(query_host_status 127.0.0.3 "status['state'], status['message']")"

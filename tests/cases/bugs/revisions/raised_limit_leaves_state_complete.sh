@@ -29,10 +29,10 @@ add_ssh_site a 9000 127.0.0.{2,3}
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 limit 100
-wait_until 40 test -e disks/127.0.0.1/home/has_returned || report_setup_error "mc_run_ensemble has not returned within 40 s"
-[ -z "${CONTROL:-}" ] || wait_until 30 has_exited $command_pid
+wait_until $hang_timeout test -e disks/127.0.0.1/home/has_returned || report_setup_error "mc_run_ensemble has not returned"
+[ -z "${CONTROL:-}" ] || wait_until $hang_timeout has_exited $command_pid
 steer_job 127.0.0.1 limit --undo
-wait_for_exit 60 || report_setup_error "run has not ended within 60 s"
+wait_for_exit $hang_timeout || report_setup_error "run has not ended"
 summary="state, saved_count and unit_count are $(query_host_status 127.0.0.1 "status['state'], status['saved_count'], status['unit_count']")"
 has_host_status 127.0.0.1 "status['unit_count'] == 200" && report_pass "$summary"
 report_failure "$summary, but the limit has been removed"

@@ -19,9 +19,9 @@ peak=\$RANDOM\$RANDOM
 echo \$peak >&3
 printf %s \$peak
 SCRIPT
-timeout -k 5 100 metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
 run_pid=$!
-wait_until 30 grep -qsx 14 started || report_setup_error "the last member has not started"
+wait_until $hang_timeout grep -qsx 14 started || report_setup_error "the last member has not started"
 if [ -z "${CONTROL:-}" ]; then
   metacomm limit out 11 > /dev/null || report_setup_error "the first limit has failed"
   sleep 0.4  # The interval between the user's commands, in which the sites learn of the first limit.

@@ -32,9 +32,9 @@ if __name__ == "__main__":
     results = metacomm.map(simulate, {"x": [1, 2, 3, 4]}, output="out", workers=4, progress=False)
     print(*results["value"][:])
 PYTHON
-timeout 35 python script.py > stdout 2> stderr &
+timeout $hang_timeout python script.py > stdout 2> stderr &
 script_pid=$!
-wait_until 25 test -e started1 -a -e started2 -a -e started3 -a -e started4 || report_setup_error "the units have not started"
+wait_until $hang_timeout test -e started1 -a -e started2 -a -e started3 -a -e started4 || report_setup_error "the units have not started"
 [ -n "${CONTROL:-}" ] || build_programs 100
 touch barrier
 wait "$script_pid"

@@ -26,6 +26,6 @@ if __name__ == "__main__":
     results = metacomm.map(simulate, {"rain": list(range(1, 41))}, output="out", workers=2, progress=False)
     print(int(sum(results["value"][:])))
 PYTHON
-(wait_until 30 has_status out "status['saved_count'] >= 4" && [ -z "${CONTROL:-}" ] && cc -DSCALE=2 model.c -o build/flood_model) &
+(wait_until $hang_timeout has_status out "status['saved_count'] >= 4" && [ -z "${CONTROL:-}" ] && cc -DSCALE=2 model.c -o build/flood_model) &
 run_script
 report_script_acceptance 820 "a job whose model is rebuilt"

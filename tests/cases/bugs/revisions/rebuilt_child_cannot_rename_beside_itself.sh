@@ -42,7 +42,7 @@ if __name__ == "__main__":
     results = metacomm.map(simulate, {"x": [1, 2, 3, 4]}, output="out", workers=1, progress=False)
     print(*results["value"][:])
 PYTHON
-timeout 35 python script.py > stdout 2> stderr &
+timeout $hang_timeout python script.py > stdout 2> stderr &
 script_pid=$!
 wait_for_saved_count out 1
 [ -n "${CONTROL:-}" ] || cc -DSCALE=2 model.c -o model/solve

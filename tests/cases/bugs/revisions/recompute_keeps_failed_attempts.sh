@@ -25,17 +25,17 @@ failure_count=$((${CONTROL:-0} ? 0 : 2))
 compile_program model.c model -DIS_CORRECTED=0 -DFAILURE_COUNT=$failure_count
 printf '[[site]]\nname = "lab"\nworkers = 2\n' > sites.toml
 touch starts
-timeout -k 5 50 metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 has_long_attempt() { (($(wc -l < starts) > failure_count)); }
-wait_until 30 has_long_attempt || report_setup_error "the long attempt did not start"
+wait_until $hang_timeout has_long_attempt || report_setup_error "the long attempt did not start"
 wait_for_saved_count out 90
 metacomm cancel out > /dev/null 2>&1 || report_setup_error "cancel failed"
 wait $run_pid
 
 compile_program model.c model -DIS_CORRECTED=1 -DFAILURE_COUNT=0
 sed -i '1i max_attempts = 2' sites.toml
-resume_job 30 --config sites.toml --recompute -- ./model
+resume_job $hang_timeout --config sites.toml --recompute -- ./model
 summary="exit status $exit_status, with $(count_saved_rows out) of 100 results $(metacomm export out --status failed 2> /dev/null | tail -n +2)"
 ((exit_status == 0)) && report_pass "$summary"
 ((exit_status == 1)) || report_setup_error "$summary"

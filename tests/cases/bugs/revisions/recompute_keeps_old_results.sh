@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/serial.sh"
 echo 'echo $(($1 + MELT_FACTOR * $2)) > flow.txt' > run.sh
 (echo rain,snow; [ -z "${CONTROL:-}" ] || echo 1,1; printf '%s\n' 1,0 2,0 3,5 4,6 5,7) > table.csv
 run_arguments=(--workers 1 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh {rain} {snow})
-MELT_FACTOR=1 run_job 50 "${run_arguments[@]}"
+MELT_FACTOR=1 run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
-MELT_FACTOR=3 resume_job 50 --recompute "${run_arguments[@]}"
+MELT_FACTOR=3 resume_job $hang_timeout --recompute "${run_arguments[@]}"
 report_job_outcome '$5 == $3 + 3 * $4' "still have the old factor after --recompute"

@@ -13,12 +13,12 @@ echo 'printf %s "$(grep -x $1 catchment/table.csv)"' > catchment/model.sh
 write_local_site "$(is_control && echo 2 || echo 0)"
 is_control || printf '%s\n' '[[site]]' 'name = "cluster"' 'workers = 2' >> sites.toml
 command=(--config sites.toml --table catchment/table.csv -- sh catchment/model.sh '{x}')
-run_job 30 "${command[@]}"
+run_job $hang_timeout "${command[@]}"
 require_success "the first run"
 seq 13 20 >> catchment/table.csv
-resume_job 30 --append "${command[@]}"
+resume_job $hang_timeout --append "${command[@]}"
 ((exit_status == 2)) || report_job_outcome '$4 == $3' "come from the table without their row"
 cp original.csv catchment/table.csv
-resume_job 30 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) && report_pass "the job is complete with the restored table"
 report_failure "exit status $exit_status with $(query_status out "status['unit_count']") units: $(tail -n 1 stderr)"

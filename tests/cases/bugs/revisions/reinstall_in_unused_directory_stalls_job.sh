@@ -25,10 +25,10 @@ if [ \$1 = 4 ]; then postprocess \$depth; else echo \$depth; fi
 SCRIPT
 printf '%s\n' x 1 2 3 4 > table.csv
 printf 'order = "id"\nstall_timeout = "3s"\n[[site]]\nname = "s0"\nworkers = 1\n' > sites.toml
-timeout 100 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
   -- sh model.sh '{x}' > stdout 2> stderr &
 job_pid=$!
-wait_until 60 test -e started || report_setup_error "the second member has not started"
+wait_until $hang_timeout test -e started || report_setup_error "the second member has not started"
 build_program bin/solve '*100'
 [ -n "${CONTROL:-}" ] || build_program tools/postprocess /1
 touch barrier

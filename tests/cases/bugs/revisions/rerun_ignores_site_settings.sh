@@ -13,7 +13,7 @@ case $([ -n "${CONTROL:-}" ] && echo lab || echo '$METACOMM_SITE') in lab) facto
 echo \$((\$1 * factor))
 SCRIPT
 chmod +x model.sh
-run_job 30 --config sites.toml --table table.csv -- ./model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- ./model.sh '{x}'
 ((exit_status == 0)) || report_setup_error "the run has exit status $exit_status"
 
 metacomm rerun out 1 --directory first > /dev/null 2> first.log

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 unset OMP_NUM_THREADS
 write_sites() { printf '[[site]]\nname = "%s"\nworkers = 1\ncores_per_worker = 3\n' "$@" > sites.toml; }
 resume_table() {
-  resume_job 25 --config sites.toml --table table.csv -- sh -c 'printf %s $(({x} * OMP_NUM_THREADS))'
+  resume_job $hang_timeout --config sites.toml --table table.csv -- sh -c 'printf %s $(({x} * OMP_NUM_THREADS))'
   ((exit_status == 0)) || report_setup_error "a run has exit status $exit_status"
 }
 printf '%s\n' x 1 2 3 > table.csv
@@ -16,7 +16,7 @@ write_sites old
 resume_table
 write_sites new ${CONTROL:+old}
 resume_table
-timeout 20 metacomm rerun out 0 > rerun.log 2>&1
+timeout $hang_timeout metacomm rerun out 0 > rerun.log 2>&1
 comparison=$(grep 'compared with' rerun.log) || report_setup_error "rerun has compared nothing: $(tail -n 1 rerun.log)"
 [[ $comparison = *identical ]] && report_pass "$comparison"
 report_failure "$comparison"

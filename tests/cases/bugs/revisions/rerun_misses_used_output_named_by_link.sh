@@ -9,7 +9,7 @@ ln -s results_v2 model/latest
 [ -n "${CONTROL:-}" ] || echo 50 > model/results_v2/flow.txt
 echo "echo \$1 > results_v2/flow.txt" > model/run.sh
 write_table 3
-run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column flow=latest/flow.txt --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column flow=latest/flow.txt --discard-stdout \
   -- sh -e run.sh '{x}'
 require_success "the run"
 metacomm rerun out 0 > stdout 2> stderr || report_failure "$(tail -n 1 stderr)"

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 2 > table.csv
 head -c 300000 /dev/urandom > terrain.bin
-run_job 30 --workers 2 --table table.csv --shared-input terrain.bin -- sh -c 'cksum terrain.bin; echo {x}'
+run_job $hang_timeout --workers 2 --table table.csv --shared-input terrain.bin -- sh -c 'cksum terrain.bin; echo {x}'
 ((exit_status == 0)) || report_setup_error "the run has exit status $exit_status"
 cp "$([ -n "${CONTROL:-}" ] && echo -a || echo -r)" out archive
 head -c 300000 /dev/urandom > terrain.bin

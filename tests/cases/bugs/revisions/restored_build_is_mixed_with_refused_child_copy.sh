@@ -36,13 +36,13 @@ def simulate_member(rain):
 if __name__ == "__main__":
     metacomm.map(simulate_member, {"rain": [1, 2, 3, 4, 5, 6]}, workers=1, output="out")
 PYTHON
-timeout -k 5 35 python3 script.py > stdout 2> stderr &
+timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr &
 script_pid=$!
-wait_until 25 test -d reached_solved || report_setup_error "the second unit has not started: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -d reached_solved || report_setup_error "the second unit has not started: $(tail -n 1 stderr)"
 build_programs 100
 [ "${CONTROL:-0}" != 1 ] || build_programs 1
 touch released_solved
-wait_until 25 test -d reached_postprocessed || report_setup_error "the postprocessor has not run: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -d reached_postprocessed || report_setup_error "the postprocessor has not run: $(tail -n 1 stderr)"
 build_programs 1
 touch released_postprocessed
 wait "$script_pid"

@@ -30,14 +30,14 @@ until [ -e /proc/$$/cwd/restored ]; do sleep 0.05; done
 SCRIPT
 printf '%s\n' x 1 2 3 4 > table.csv
 printf 'order = "id"\n[[site]]\nname = "s0"\nworkers = 1\n' > sites.toml
-timeout 100 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
   -- sh model.sh '{x}' > stdout 2> stderr &
 job_pid=$!
-wait_until 60 test -e started || report_setup_error "the second member has not started"
+wait_until $hang_timeout test -e started || report_setup_error "the second member has not started"
 build_program solve '*100'
 [ -n "${CONTROL:-}" ] || build_program postprocess /100
 touch barrier
-wait_until 60 test -e postprocessed || report_setup_error "no member has run the postprocessor"
+wait_until $hang_timeout test -e postprocessed || report_setup_error "no member has run the postprocessor"
 cp old_bin/* bin
 touch restored
 wait "$job_pid"

@@ -32,16 +32,16 @@ wait_at_barrier postprocessed
 SCRIPT
 { echo x; seq 12; } > table.csv
 printf 'order = "id"\nstall_timeout = "10s"\n[[site]]\nname = "s0"\nworkers = 1\n' > sites.toml
-timeout 35 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
   -- sh model.sh '{x}' > stdout 2> stderr &
 job_pid=$!
-wait_until 20 test -e reached_solved || report_setup_error "the second member has not started"
+wait_until $hang_timeout test -e reached_solved || report_setup_error "the second member has not started"
 [ "${CONTROL:-0}" = 1 ] || build_programs 100
 touch released_solved
-wait_until 20 test -e reached_postprocessed || report_setup_error "the postprocessor has not run"
+wait_until $hang_timeout test -e reached_postprocessed || report_setup_error "the postprocessor has not run"
 build_programs 1
 touch released_postprocessed
-wait_until 20 test -e reached_restored || report_setup_error "the job has not continued: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -e reached_restored || report_setup_error "the job has not continued: $(tail -n 1 stderr)"
 wait_for_saved_count out 3
 build_program postprocess /1000
 touch released_restored

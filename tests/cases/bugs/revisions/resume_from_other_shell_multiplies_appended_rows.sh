@@ -17,5 +17,5 @@ start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
 is_control || export UNREAD_SHELL_LEVEL=1
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == $3' "include the rows of repetitions"

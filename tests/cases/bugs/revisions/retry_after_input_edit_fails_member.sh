@@ -16,7 +16,7 @@ metacomm retry out --units 0 > /dev/null || report_setup_error "the retry has fa
 release_barrier
 wait_for_job
 first_status=$exit_status
-((exit_status == 0)) || resume_job 40 --accept-changes "${command[@]}"
+((exit_status == 0)) || resume_job $hang_timeout --accept-changes "${command[@]}"
 summary="exit statuses $first_status and $exit_status, with $(count_saved_rows out) of 12 results"
 ((exit_status == 0 && $(count_saved_rows out '$4 == $3 || ($3 == 1 && $4 == 100)') == 12)) && report_pass "$summary"
 report_failure "$summary: $(tail -n 1 stderr)"

@@ -25,9 +25,9 @@ int main(void) {
 }
 SOURCE
 compile_program model.c model
-timeout 100 metacomm run --quiet --workers 2 --output out -- ./model > stdout 2> stderr &
+timeout $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model > stdout 2> stderr &
 run_pid=$!
-wait_until 30 has_status out "status['failed_count'] == 1 and status['state'] == 'running'" ||
+wait_until $hang_timeout has_status out "status['failed_count'] == 1 and status['state'] == 'running'" ||
   report_setup_error "unit 1 did not fail while the job was running"
 if ((!${CONTROL:-0})); then
   touch is_repaired

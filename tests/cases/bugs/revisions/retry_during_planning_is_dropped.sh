@@ -31,9 +31,9 @@ int main(void) {
 }
 SOURCE
 compile_program model.c model
-timeout -k 5 60 metacomm run --quiet --workers 2 --output out -- ./model &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model &
 run_pid=$!
-wait_until 30 test -e is_planning || report_setup_error "the first round has not ended"
+wait_until $hang_timeout test -e is_planning || report_setup_error "the first round has not ended"
 result_before=$(metacomm export out --units 1 2> /dev/null | tail -1)
 retry_output=$(metacomm retry out --units 1 ${CONTROL:+--yes} < /dev/null) || report_pass "retry has exit status $?"
 wait $run_pid

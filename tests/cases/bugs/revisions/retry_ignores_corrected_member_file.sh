@@ -13,7 +13,7 @@ write_table "$row_count"
 run_arguments=(--workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout)
 [ -z "${CONTROL:-}" ] || run_arguments+=(--input 'rain/{x}.txt:rain.txt')
 run_arguments+=(-- sh -e run.sh {x} "$([ -n "${CONTROL:-}" ] && echo rain.txt || echo 'rain/{x}.txt')")
-timeout -k 5 70 metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
 run_pid=$!
 wait_for_saved_count out 16
 echo 2 > "rain/$row_count.txt"
@@ -21,7 +21,7 @@ wait $run_pid
 first_exit_status=$?
 ((first_exit_status <= 1)) || report_setup_error "the first run has exit status $first_exit_status"
 ((first_exit_status == 0)) || metacomm retry out > /dev/null || report_setup_error "metacomm retry fails"
-resume_job 40 "${run_arguments[@]}"
+resume_job $hang_timeout "${run_arguments[@]}"
 ((exit_status == 0 && $(count_saved_rows out "\$3 == $row_count && \$4 == 2 * \$3") == 1)) &&
   report_pass "the member has the corrected rainfall"
 report_failure "after the retry, the run has exit status $exit_status: $(tail -n 1 stderr)"

@@ -27,7 +27,7 @@ int main(void) {
 C
 compile_program model.c model
 printf '[[site]]\nname = "home"\nworkers = 8\n' > sites.toml
-timeout -k 5 90 metacomm run --quiet --config sites.toml --output out -- ./model 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model 2> stderr &
 job_pid=$!
 wait_for_saved_count out 200
 metacomm retry out --yes --units "$([ -n "${CONTROL:-}" ] && echo 10 || echo 0)" > /dev/null || report_setup_error "retry has failed"

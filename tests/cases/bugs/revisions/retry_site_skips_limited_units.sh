@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 compile_scaled_model
 printf '[[site]]\nname = "%s"\nworkers = 1\n' a b > sites.toml
 arguments=(--config sites.toml -- ./model 60 1 50)
-run_job 30 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 # Prints unit_id,status,value,nonce of the results of site b.
 list_site_results() { metacomm export out --provenance 2> /dev/null | awk -F, '$5 == "b"' | cut -d, -f1-4; }
@@ -18,7 +18,7 @@ list_site_results > before.csv
 [ -n "${CONTROL:-}" ] || metacomm limit out 4 > /dev/null || report_setup_error "limit has failed"
 metacomm retry out --site b > retry.log 2>&1 || report_pass "retry is refused"
 metacomm limit out --undo > /dev/null 2>&1 || report_setup_error "limit --undo has failed"
-resume_job 30 "${arguments[@]}"
+resume_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the resume has exit status $exit_status"
 kept_count=$(list_site_results | grep -cxFf before.csv)
 ((kept_count == 0)) && report_pass "every result of site b was computed again"

@@ -28,9 +28,9 @@ if __name__ == "__main__":
     results = metacomm.map(simulate, {"x": [1]}, output="out", workers=1, progress=False)
     print(*results["value"][:])
 PYTHON
-timeout 35 python script.py > stdout 2> stderr &
+timeout $hang_timeout python script.py > stdout 2> stderr &
 script_pid=$!
-wait_until 25 test -e started || report_setup_error "no unit has started"
+wait_until $hang_timeout test -e started || report_setup_error "no unit has started"
 [ -n "${CONTROL:-}" ] || build_programs 100
 touch barrier
 wait "$script_pid"

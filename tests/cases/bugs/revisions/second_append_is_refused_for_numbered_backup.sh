@@ -10,7 +10,7 @@ mkdir model
 printf '%s\n' x 1 > model/table.csv
 run_table() { exec metacomm run --quiet --output out --workers 1 --table model/table.csv --shared-input model:. "$@" -- sleep 100; }
 run_table 2> first.log &
-wait_until 15 has_status out "status['running_count'] == 1" || report_setup_error "no member has started"
+wait_until $hang_timeout has_status out "status['running_count'] == 1" || report_setup_error "no member has started"
 has_rows() { has_status out "status['unit_count'] == $row_count"; }
 # shellcheck disable=SC2317 # wait_until calls it.
 has_outcome() { has_rows || ! kill -0 "$append_pid" 2> /dev/null; }
@@ -21,7 +21,7 @@ for row_count in 2 3; do
   echo $row_count >> model/table.csv
   run_table --append 2> append.log &
   append_pid=$!
-  wait_until 15 has_outcome
+  wait_until $hang_timeout has_outcome
   has_rows || report_failure "row $row_count is not appended: $(head -n 1 append.log | cut -c 1-170)"
 done
 report_pass "both rows are appended"

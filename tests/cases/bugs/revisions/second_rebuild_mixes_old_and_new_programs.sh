@@ -33,13 +33,13 @@ postprocess \$depth
 SCRIPT
 { echo x; seq 6; } > table.csv
 printf 'order = "id"\nstall_timeout = "10s"\n[[site]]\nname = "s0"\nworkers = 1\n' > sites.toml
-timeout 100 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
   -- sh model.sh '{x}' > stdout 2> stderr &
 job_pid=$!
-wait_until 30 test -e started2 || report_setup_error "the second member has not started"
+wait_until $hang_timeout test -e started2 || report_setup_error "the second member has not started"
 build_programs 100
 touch barrier2
-wait_until 30 test -e started3 || report_setup_error "no member has started after the first use of the postprocessor"
+wait_until $hang_timeout test -e started3 || report_setup_error "no member has started after the first use of the postprocessor"
 [ -n "${CONTROL:-}" ] || build_programs 100
 touch barrier3
 wait "$job_pid"

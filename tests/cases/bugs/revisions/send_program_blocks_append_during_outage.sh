@@ -22,7 +22,7 @@ printf '#!/bin/sh\nsleep 0.3\nprintf %%s "$1"\n' > model
 chmod +x model
 { echo x; seq 60; } > table.csv
 run_table() {
-  run_on_origin timeout -k 5 50 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- "$work_directory/model" '{x}'
 }
 run_table &
@@ -34,7 +34,7 @@ kill_host 127.0.0.2
 seq 61 64 >> table.csv
 { run_table --append 2> append.log; echo $? > append_status; } &
 has_append_ended() { [ -s append_status ] || has_origin_status out "status['unit_count'] == 64"; }
-wait_until 30 has_append_ended || report_setup_error "the second command has neither appended nor ended"
+wait_until $hang_timeout has_append_ended || report_setup_error "the second command has neither appended nor ended"
 unit_count=$(query_origin_status out "status['unit_count']")
 ((unit_count == 64)) && report_pass "the job has 64 units"
 report_failure "exit status $(cat append_status), and the job has $unit_count of 64 units: $(head -n 1 append.log)"

@@ -26,10 +26,10 @@ postprocess \$depth
 SCRIPT
 printf '%s\n' x 1 2 3 > table.csv
 printf 'stall_timeout = "3s"\n[[site]]\nname = "s0"\nworkers = 3\n' > sites.toml
-timeout 100 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column depth=- --discard-stdout \
   -- sh model.sh '{x}' > stdout 2> stderr &
 job_pid=$!
-wait_until 30 test -e started1 -a -e started2 -a -e started3 || report_setup_error "the members have not started"
+wait_until $hang_timeout test -e started1 -a -e started2 -a -e started3 || report_setup_error "the members have not started"
 build_program solve '*100'
 [ -n "${CONTROL:-}" ] || build_program postprocess /100
 touch barrier

@@ -12,7 +12,7 @@ printf '%${width}s%${width}s%${width}s%${width}s\n' Hour Discharge Stage Volume 
 for hour in 1 2 3; do printf '%${width}d%$width.2f%$width.2f%$width.2f\n' \$hour \$1 2.5 \$((\$1 * 40000)); done >> flow.txt
 SCRIPT
 printf '%s\n' x 1 2 3 4 > table.csv
-run_job 30 --workers 1 --table table.csv --output-column flow=flow.txt,column=Discharge --discard-stdout -- sh model.sh '{x}'
+run_job $hang_timeout --workers 1 --table table.csv --output-column flow=flow.txt,column=Discharge --discard-stdout -- sh model.sh '{x}'
 correct_count=$(count_saved_rows out "\$4 == \$3 \" \" \$3 \" \" \$3")
 ((correct_count >= 2)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 ((exit_status == 0 && correct_count == 4)) && report_pass "all 4 results are correct"

@@ -10,7 +10,7 @@ printf '%s,%s\n' 1 1.5 "$prefix" 2021 2 2.5 "$prefix" 2022 3 3.5 > flow.csv
 printf '%s\n' x 1 > table.csv
 run_member() {
   rm -rf out
-  run_job 10 --workers 1 --table table.csv --output-column "flow=-,column=2$1" --discard-stdout -- sh -c "cat '$PWD/flow.csv' # {x}"
+  run_job $hang_timeout --workers 1 --table table.csv --output-column "flow=-,column=2$1" --discard-stdout -- sh -c "cat '$PWD/flow.csv' # {x}"
   last_row=$(metacomm export out 2> /dev/null | tail -n 1)
 }
 run_member ''

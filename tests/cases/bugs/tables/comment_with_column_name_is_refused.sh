@@ -9,7 +9,7 @@ printf '%s\n' '# year flow' "2019 \$1.5" '# $(is_control && echo 366 days || ech
 SCRIPT
 write_table 2
 write_local_site 1 'max_attempts = 1'
-run_job 20 --config sites.toml --table table.csv --output-column flow.txt,column=flow -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv --output-column flow.txt,column=flow -- sh model.sh '{x}'
 saved_count=$(count_saved_rows out)
 ((saved_count == 2)) && report_pass "all members are saved"
 report_failure "$saved_count of 2 members are saved: $(metacomm failures out | grep -m 1 flow.txt)"

@@ -9,7 +9,7 @@ prefix='##'
 [ "${CONTROL:-0}" != 1 ] || prefix='#'
 printf '%s,7154500,7156900\n1,1.5,2.5\n2,3.5,4.5\n' "$prefix" > flow.csv
 printf '%s\n' x 1 > table.csv
-run_job 30 --workers 1 --table table.csv --output-column flow=result.csv,column=2 --discard-stdout -- cp "$PWD/flow.csv" result.csv
+run_job $hang_timeout --workers 1 --table table.csv --output-column flow=result.csv,column=2 --discard-stdout -- cp "$PWD/flow.csv" result.csv
 ((exit_status <= 1)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 (($(count_saved_rows out "\$4 != \"1.5 3.5\"") == 0)) && report_pass "the comment is not saved"
 report_failure "exit status $exit_status: $(metacomm export out 2> /dev/null | tail -n 1)"

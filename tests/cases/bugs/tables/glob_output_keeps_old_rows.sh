@@ -13,6 +13,6 @@ for day in 1 2; do echo "$1" >> flow_outlet.txt; done
 SCRIPT
 (cd model && sh -e run.sh 50) || report_setup_error "the serial run failed"
 write_table 3
-run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column "flow=$pattern" --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column "flow=$pattern" --discard-stdout \
   -- sh -e run.sh '{x}'
 report_job_outcome "\$4 == \$3 \" \" \$3" "include the rows of the old flow_outlet.txt"

@@ -10,7 +10,7 @@ name=inf
 [ "${CONTROL:-0}" != 1 ] || name=infiltration
 printf '%s\n' 'Water balance' "flow,$name" > model/gauge_outlet.csv
 printf '%s\n' x 1 2 > table.csv
-run_job 20 --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
   --discard-stdout -- sh -ec 'for path in gauge_*.csv; do echo {x},0 >> "$path"; done'
 correct_count=$(count_saved_rows out "\$4 == \$3")
 ((exit_status == 0 && correct_count == 2)) && report_pass "both results are correct"

@@ -13,5 +13,5 @@ echo "2020-05-01 06:00    99.5     \$1.0"
 echo "2020-05-01 07:00    99.5     \$1.0"
 SCRIPT
 write_table 3
-run_job 30 --workers 1 --table table.csv --output-column flow=-,column=Flow --discard-stdout -- sh model.sh '{x}'
+run_job $hang_timeout --workers 1 --table table.csv --output-column flow=-,column=Flow --discard-stdout -- sh model.sh '{x}'
 report_job_outcome "\$4 == \$3 \" \" \$3" "have the stages in place of the flows"

@@ -13,7 +13,7 @@ awk '{ total += $1 } END { print total }' flow.txt > total.txt
 SCRIPT
 (cd model && sh -e run.sh 50) || report_setup_error "the serial run failed"
 write_table 4
-run_job 40 --workers 2 --table table.csv --shared-input model:. --output-column total=total.txt --output-file flow.txt \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model:. --output-column total=total.txt --output-file flow.txt \
   --discard-stdout -- sh -e run.sh '{x}'
 ((exit_status == 0)) || report_pass "refused with exit status $exit_status: $(tail -n 1 stderr)"
 totals=$(metacomm export out 2> /dev/null |

@@ -13,12 +13,12 @@ check_run() {
 
 series=$(printf '1.5_%.0s' $(seq $term_count))
 printf 'scale,series\n1,a%s\n2,b%s\n5,c%s\n' "$series" "$series" "$series" > long_cells.csv
-run_job 40 --workers 2 --table long_cells.csv -- echo {scale} {series}
+run_job $hang_timeout --workers 2 --table long_cells.csv -- echo {scale} {series}
 check_run "a cell of $((${#series} + 1)) bytes"
 
 printf 'scale\n1\n2\n5\n' > short_cells.csv
 script="echo \$(({scale}$(printf ' + 1%.0s' $(seq $term_count))))"
-run_job 40 --workers 2 --table short_cells.csv -- sh -c "$script"
+run_job $hang_timeout --workers 2 --table short_cells.csv -- sh -c "$script"
 check_run "a script of ${#script} bytes"
 
 [ -z "$findings" ] || report_failure "$findings"

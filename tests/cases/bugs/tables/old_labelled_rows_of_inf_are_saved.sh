@@ -9,7 +9,7 @@ marker=inf
 [ "${CONTROL:-0}" = 0 ] || marker=NaN
 printf '%s\n' gauge,flow "upper,$marker" "lower,$marker" > model/gauge_outlet.csv
 printf '%s\n' x 1 2 > table.csv
-run_job 60 --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
   --discard-stdout -- sh -ec 'echo outlet,{x} >> gauge_outlet.csv'
 metacomm failures out | grep -q 'appended to the old' && report_pass "the members fail, and name the old file"
 ((exit_status == 0)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"

@@ -8,7 +8,7 @@ overflow="##"
 [ "${CONTROL:-0}" != 1 ] || overflow="###"
 printf 'day,Q\n99,1.5\n%s,90.5\n' "$overflow" > flow.txt
 printf '%s\n' x 1 > table.csv
-run_job 20 --workers 1 --table table.csv --output-column 'flow=-,column=Q' --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
+run_job $hang_timeout --workers 1 --table table.csv --output-column 'flow=-,column=Q' --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
 last_row=$(metacomm export out 2> /dev/null | tail -n 1)
 [[ $last_row == "0,saved,1,1.5 90.5"* || $last_row == 0,failed,* ]] && report_pass "$last_row"
 report_failure "exit status $exit_status: $last_row"

@@ -9,7 +9,7 @@ volume='####'
 [ "${CONTROL:-0}" != 1 ] || volume=9999
 printf '%s\n' 12,1.5 "$volume,90.5" 30,3.5 Total,95.5 > flow.csv
 printf '%s\n' x 1 > table.csv
-run_job 20 --workers 1 --table table.csv --output-column 'flow=-,column=2,ragged=yes' --discard-stdout -- sh -c "cat '$PWD/flow.csv' # {x}"
+run_job $hang_timeout --workers 1 --table table.csv --output-column 'flow=-,column=2,ragged=yes' --discard-stdout -- sh -c "cat '$PWD/flow.csv' # {x}"
 last_row=$(metacomm export out 2> /dev/null | tail -n 1)
 [[ $last_row == '0,saved,1,1.5 90.5 3.5'* || $last_row == 0,failed,* ]] && report_pass "$last_row"
 report_failure "exit status $exit_status: $last_row"

@@ -8,5 +8,5 @@ volume='#######'
 [ -z "${CONTROL:-}" ] || volume=20
 printf '%s\n' '########' volume,flow 10,1.5 "$volume,2.5" '########' '## 7' 30,3.5 > flow.csv
 write_table 1
-run_job 30 --workers 1 --table table.csv --output-column flow=-,column=flow --discard-stdout -- sh -c "cat \$1" '{x}' flow.csv
+run_job $hang_timeout --workers 1 --table table.csv --output-column flow=-,column=flow --discard-stdout -- sh -c "cat \$1" '{x}' flow.csv
 report_job_outcome "\$4 == \"1.5 2.5 3.5\"" "lack a row"

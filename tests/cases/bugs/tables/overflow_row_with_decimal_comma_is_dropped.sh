@@ -11,7 +11,7 @@ printf 'V\tQ\n100\t1.5\n####\t90.5\n300\t3.5\n' > 2.txt
 printf '   V ,    Q\n 100 ,  1.5\n#### , 90.5\n 300 ,  3.5\n' > 3.txt
 [ "${CONTROL:-0}" != 1 ] || printf 'V,Q\n100,1.5\n####,90.5\n300,3.5\n' | tee 1.txt 2.txt > 3.txt
 printf '%s\n' x 1 2 3 > table.csv
-run_job 30 --workers 1 --table table.csv --output-column flow=flow.txt,column=Q --discard-stdout -- cp "$PWD/{x}.txt" flow.txt
+run_job $hang_timeout --workers 1 --table table.csv --output-column flow=flow.txt,column=Q --discard-stdout -- cp "$PWD/{x}.txt" flow.txt
 ((exit_status <= 1)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 wrong_count=$(count_saved_rows out "\$4 != \"1.5 90.5 3.5\"")
 ((wrong_count == 0)) && report_pass "no saved member lacks a row"

@@ -15,7 +15,7 @@ FORTRAN
 gfortran model.f90 -o model || report_setup_error "model.f90 does not compile"
 write_table 30
 write_local_site 2 'max_attempts = 1'
-run_job 25 --config sites.toml --table table.csv --output-array fit=fit.bin,type=float -- ./model '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv --output-array fit=fit.bin,type=float -- ./model '{x}'
 saved_count=$(count_saved_rows out)
 ((saved_count == 30)) && report_pass "all members are saved"
 report_failure "$saved_count of 30 members are saved: $(metacomm failures out | grep -m 1 fit.bin)"

@@ -14,6 +14,6 @@ sed -i s/D/E/ flow.txt
 SCRIPT
 (cd model && sh -e run.sh 50) || report_setup_error "the serial run failed"
 write_table 3
-run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
   -- sh -e run.sh '{x}'
 report_job_outcome "\$4 == \$3 \" \" \$3" "include the rows of the old flow.txt"

@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-run_job 20 --workers 1 -- ./model $dimension_count
+run_job $hang_timeout --workers 1 -- ./model $dimension_count
 [ $exit_status = 0 ] || findings+="$dimension_count dimensions: $(head -n 1 stderr); "
 
 mkdir files

@@ -12,7 +12,7 @@ printf '%-10s %-8s %8s %8s\n' Date Gauge Flow Velocity 2020-05-01 "$gauge" 12.50
 printf '%s\n' x 1 > table.csv
 run_member() {
   rm -rf out
-  run_job 20 --workers 1 --table table.csv --output-column "flow=-,column=Flow$1" --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
+  run_job $hang_timeout --workers 1 --table table.csv --output-column "flow=-,column=Flow$1" --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
   last_row=$(metacomm export out 2> /dev/null | tail -n 1)
 }
 run_member ''

@@ -10,7 +10,7 @@ gauge=Cimarron
 [ "${CONTROL:-0}" != 1 ] || gauge=Elk
 printf '%-8s %-8s %8s %8s\n' Gauge Reach Flow Velocity "$gauge" Low 12.50 1.50 > flow.txt
 printf '%s\n' x 1 > table.csv
-run_job 20 --workers 1 --table table.csv --output-column 'flow=-,column=Flow' --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
+run_job $hang_timeout --workers 1 --table table.csv --output-column 'flow=-,column=Flow' --discard-stdout -- sh -c "cat '$PWD/flow.txt' # {x}"
 last_row=$(metacomm export out 2> /dev/null | tail -n 1)
 [[ $last_row == 0,saved,1,12.5* ]] && report_pass "$last_row"
 report_failure "exit status $exit_status: $last_row"

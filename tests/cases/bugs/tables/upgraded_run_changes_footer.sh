@@ -14,7 +14,7 @@ SCRIPT
 chmod +x model.sh
 # run_table EXECUTABLE. With other environment variables, the resume would be checked.
 run_table() {
-  timeout -k 5 15 env -i PATH=/usr/bin:/bin "$1" run --quiet --workers 1 --output out --table table.csv \
+  timeout -k 5 $hang_timeout env -i PATH=/usr/bin:/bin "$1" run --quiet --workers 1 --output out --table table.csv \
     --shared-input model.sh --discard-stdout --output-column flow.csv,column=flow,footer=2 -- ./model.sh '{x}'
 }
 if [ -n "${CONTROL:-}${OLD_METACOMM:-}" ]; then

@@ -12,7 +12,7 @@ cat > model/run.sh <<'SCRIPT'
 for path in gauge_*.csv; do [ -s "$path" ] || echo flow >> "$path"; echo "$1" >> "$path"; done
 SCRIPT
 printf '%s\n' x 1 2 > table.csv
-run_job 20 --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column 'flow=gauge_*.csv,column=flow' \
   --discard-stdout -- sh -e run.sh '{x}'
 correct_count=$(count_saved_rows out "\$4 == \$3")
 ((exit_status == 0 && correct_count == 2)) && report_pass "both results are correct"

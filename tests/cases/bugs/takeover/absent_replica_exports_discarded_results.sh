@@ -9,7 +9,7 @@ run_table() {
   write_settings
   add_ssh_site a 9000 127.0.0.2 "$1"
   start_run 127.0.0.1 "${table_options[@]}"
-  wait_for_exit 25
+  wait_for_exit $hang_timeout
   [ "$exit_status" = 0 ] || report_setup_error "run has exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 }
 write_table 20

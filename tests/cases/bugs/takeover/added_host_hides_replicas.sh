@@ -9,7 +9,7 @@ compile_scaled_model
 write_ssh_site
 output_directory=$work_directory/home/out
 run_model() {
-  run_on_origin timeout -k 5 25 metacomm run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
     -- "$work_directory/model" 100 1 100
 }
 has_replica_finished() {
@@ -22,8 +22,8 @@ count_kept_results() { run_on_origin metacomm export "$output_directory" 2> /dev
 run_model &
 wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
 kill_host 127.0.0.1
-wait_until 40 has_replica_finished || report_setup_error "no replica has finished the job"
-wait_until 15 has_no_processes
+wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
+wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1
 
 [ -n "${CONTROL:-}" ] || sed -i 's/"127.0.0.3"]/"127.0.0.3", "127.0.0.4"]/' sites.toml

@@ -19,14 +19,14 @@ if [ -z "${CONTROL:-}" ]; then
 fi
 wait_for_host_status 127.0.0.1 "status['saved_count'] > 200"
 steer_job 127.0.0.1 cancel
-wait_for_exit 20 || report_setup_error "run has not exited after cancel"
+wait_for_exit $hang_timeout || report_setup_error "run has not exited after cancel"
 run_on_host 127.0.0.1 metacomm export "$output_directory" > saved.csv 2> /dev/null
 kill_host 127.0.0.1
 mv disks/127.0.0.1 old_disk
 restore_host 127.0.0.1
 
 start_run 127.0.0.1 --adopt
-wait_for_exit 60 && [ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 2 127.0.0.1.log | head -n 1)"
+wait_for_exit $hang_timeout && [ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 2 127.0.0.1.log | head -n 1)"
 run_on_host 127.0.0.1 metacomm export "$output_directory" > adopted.csv 2> /dev/null
 replaced_count=$(grep -cvxFf adopted.csv saved.csv)
 ((replaced_count == 0)) && report_pass "every saved result was adopted"

@@ -15,7 +15,7 @@ if ((${CONTROL:-0})); then hosts=(127.0.0.{2..4}); else hosts=(127.0.0.{2..8}); 
 write_settings
 add_ssh_site a 9000 "${hosts[@]}"
 start_run 127.0.0.1 "${table_options[@]}"
-wait_until 20 grep -q added 127.0.0.1.log || report_setup_error "no hosts were added: $(tail -n 1 127.0.0.1.log)"
+wait_until $hang_timeout grep -q added 127.0.0.1.log || report_setup_error "no hosts were added: $(tail -n 1 127.0.0.1.log)"
 sleep 1
 wait_for_takeover_availability 127.0.0.1
 
@@ -24,12 +24,12 @@ find disks/127.0.0.1/home -mindepth 1 -delete
 steer_job 127.0.0.2 resume
 wait_for_host_status 127.0.0.2 "status['state'] == 'complete'"
 has_job_exited() { [ -z "$(for host in "${hosts[@]}"; do list_host_pids "$host"; done)" ]; }
-wait_until 30 has_job_exited || report_setup_error "the job's processes have not exited"
+wait_until $hang_timeout has_job_exited || report_setup_error "the job's processes have not exited"
 
 : > started
 restore_host 127.0.0.1
 start_run 127.0.0.1 "${table_options[@]}"
-wait_for_exit 30
+wait_for_exit $hang_timeout
 summary="exit status $exit_status; $(cut -d ' ' -f 1 started | sort -u | wc -l) of 150 saved members have run again"
 [ "$exit_status" = 0 ] && (($(wc -l < started) <= 3)) && report_pass "$summary"
 report_failure "$summary"

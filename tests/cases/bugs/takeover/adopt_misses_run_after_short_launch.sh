@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 compile_scaled_model
 write_ssh_site
 run_model() {
-  run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     -- "$work_directory/model" 40 1 200
 }
 count_master_commands() { find disks/127.0.0.[23] -name master_command | wc -l; }

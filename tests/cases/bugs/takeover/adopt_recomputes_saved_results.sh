@@ -17,12 +17,12 @@ wait_for_host_status 127.0.0.4 "status['state'] == 'complete'"
 run_on_host 127.0.0.4 metacomm export "$output_directory" > saved.csv 2> /dev/null
 (($(wc -l < saved.csv) == 601)) || report_setup_error "the replica does not export 600 results"
 has_no_processes() { [ -z "$(list_host_pids 127.0.0.4)" ]; }
-wait_until 20 has_no_processes
+wait_until $hang_timeout has_no_processes
 
 write_configuration 127.0.0.{2..4}
 host=$([ -n "${CONTROL:-}" ] && echo 127.0.0.7 || echo 127.0.0.4)
 start_run $host --adopt
-wait_for_exit 45 && [ $exit_status = 0 ] || report_pass "exit status $exit_status: $(tail -n 2 $host.log)"
+wait_for_exit $hang_timeout && [ $exit_status = 0 ] || report_pass "exit status $exit_status: $(tail -n 2 $host.log)"
 run_on_host $host metacomm export "$output_directory" > adopted.csv 2> /dev/null
 replaced_count=$(grep -cvxFf adopted.csv saved.csv)
 ((replaced_count == 0)) && report_pass "every saved result was adopted"

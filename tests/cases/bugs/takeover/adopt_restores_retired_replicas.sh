@@ -11,7 +11,7 @@ run_table() {
   write_settings
   add_ssh_site a 9000 "$1" "$2"
   start_run 127.0.0.1 "${table_options[@]}" "${@:3}"
-  wait_for_exit 25
+  wait_for_exit $hang_timeout
 }
 require_success() { [ "$exit_status" = 0 ] || report_setup_error "run has exit status $exit_status: $(tail -n 1 127.0.0.1.log)"; }
 export_results() { run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null; }

@@ -13,9 +13,9 @@ if [ -n "${CONTROL:-}" ]; then
 else
   kill_host 127.0.0.5
   start_table 127.0.0.{4,5}
-  wait_until 20 grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
+  wait_until $hang_timeout grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
   steer_job 127.0.0.1 cancel
-  wait_for_exit 20 || report_setup_error "the command has not ended"
+  wait_for_exit $hang_timeout || report_setup_error "the command has not ended"
   restore_host 127.0.0.5
 fi
 remove_output_directory
@@ -23,7 +23,7 @@ remove_output_directory
 write_settings
 add_ssh_site a 9000 127.0.0.{2..5}
 start_run 127.0.0.1 "${table_options[@]}" --adopt
-wait_for_exit 15 || report_setup_error "--adopt has not ended"
+wait_for_exit $hang_timeout || report_setup_error "--adopt has not ended"
 [ "$exit_status" = 0 ] || report_pass "exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 export_results | cmp -s - saved.csv && report_pass "the saved results are adopted"
 report_failure "exit status 0 and other results; $(wc -l < started) executions of 4 units"

@@ -15,8 +15,8 @@ write_site manual 127.0.0.{2,3}
 program=("$work_directory/model" 60 1 200)
 for host in 127.0.0.{3,2,1}; do start_node "$host"; done
 if is_control; then
-  wait_for_exit 40
-  wait_until 20 has_no_host_processes 127.0.0.{2,3}
+  wait_for_exit $hang_timeout
+  wait_until $hang_timeout has_no_host_processes 127.0.0.{2,3}
 else
   finish_job_without_origin --allow-outdated
   restore_host 127.0.0.1
@@ -25,8 +25,8 @@ run_id=$(cat disks/127.0.0.1/home/out/run_id.json) || report_setup_error "the or
 run_on_host 127.0.0.1 metacomm cancel "$output_directory" > /dev/null 2>&1 || report_pass "cancel has reported a failure"
 rm -rf disks/127.0.0.1/home/out
 for host in 127.0.0.{3,2}; do start_node "$host"; done
-wait_until 20 are_replicas_listening || report_setup_error "the replicas do not listen"
+wait_until $hang_timeout are_replicas_listening || report_setup_error "the replicas do not listen"
 start_node 127.0.0.1
-wait_until 20 test -s disks/127.0.0.1/home/out/run_id.json || report_setup_error "no run was selected"
+wait_until $hang_timeout test -s disks/127.0.0.1/home/out/run_id.json || report_setup_error "no run was selected"
 [ "$(cat disks/127.0.0.1/home/out/run_id.json)" != "$run_id" ] && report_pass "a new run has begun"
 report_failure "the cancelled and removed run is restored"

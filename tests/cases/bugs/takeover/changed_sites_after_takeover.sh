@@ -34,7 +34,7 @@ if [ -z "${CONTROL:-}" ]; then
   run_on_host 127.0.0.1 metacomm pause "$work_directory/home/copy"
   run_on_host 127.0.0.1 metacomm cancel "$work_directory/home/copy"
 fi > copy.log 2>&1
-wait_for_exit 90
+wait_for_exit $hang_timeout
 export_results 127.0.0.1 > after.csv
 replaced_count=$(grep -cvxFf after.csv before.csv)
 correct_count=$(count_correct_values disks/127.0.0.1/home/out 3)

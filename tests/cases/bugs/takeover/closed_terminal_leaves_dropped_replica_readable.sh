@@ -22,17 +22,17 @@ find_launcher() {
 write_table 10
 echo 'date +%N' >> member.sh
 start_table 127.0.0.3
-wait_for_exit 25
+wait_for_exit $hang_timeout
 [ "$exit_status" = 0 ] || report_setup_error "the first run has exit status $exit_status"
 steer_job 127.0.0.1 retry --units 0-9
 
 kill_host 127.0.0.4
 start_table 127.0.0.4
-wait_until 20 grep -q 'cannot reach the agent' 127.0.0.1.log || report_setup_error "the job does not wait for the new host"
+wait_until $hang_timeout grep -q 'cannot reach the agent' 127.0.0.1.log || report_setup_error "the job does not wait for the new host"
 [ -n "${CONTROL:-}" ] || kill -HUP "$(find_launcher | head -n 1)" || report_setup_error "the command has ended"
 restore_host 127.0.0.4
 wait_for_host_status 127.0.0.1 "status['state'] == 'complete' and status['saved_count'] == 10"
-wait_for_exit 15 || report_setup_error "the command has not ended"
+wait_for_exit $hang_timeout || report_setup_error "the command has not ended"
 
 run_on_host 127.0.0.1 metacomm export "$output_directory" > origin.csv 2> /dev/null || report_setup_error "the export has failed"
 is_export_refused() { ! run_on_host 127.0.0.3 metacomm export "$output_directory" > replica.csv 2> stderr; }

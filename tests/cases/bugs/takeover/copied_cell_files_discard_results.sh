@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 mkdir project && cd project
 printf '%s\n' rain_file rain0.bin rain1.bin > table.csv
 for file in rain{0,1}.bin; do head -c 17000000 /dev/zero > $file; done
-resume_table() { resume_job 40 --workers 2 --table table.csv "$@" -- sh -c 'cksum "$1" > /dev/null; printf $(date +%N)' sh '{rain_file}'; }
+resume_table() { resume_job $hang_timeout --workers 2 --table table.csv "$@" -- sh -c 'cksum "$1" > /dev/null; printf $(date +%N)' sh '{rain_file}'; }
 resume_table
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 metacomm export out > ../before.csv

@@ -10,7 +10,7 @@ sed -i /master_host/d sites.toml
 printf '%s\n' x 1 2 3 4 5 6 > table.csv
 # run_table HOST DIRECTORY FACTOR [OPTION...]
 run_table() {
-  run_on_host "$1" timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output "$2" "${@:4}" \
+  run_on_host "$1" timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$2" "${@:4}" \
     --table "$work_directory/table.csv" -- sh -c "sleep 0.3; printf %s \$(({x} * $3))"
 }
 copy_host=127.0.0.4

@@ -8,7 +8,7 @@ compile_scaled_model
 write_ssh_site
 sed -i /master_host/d sites.toml
 run_model() {
-  run_on_host "$1" timeout -k 5 70 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+  run_on_host "$1" timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
     -- "$work_directory/model" 200 1 100
 }
 run_model 127.0.0.1 &

@@ -10,7 +10,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 4 5 6 > table.csv
 # run_table DIRECTORY FACTOR [OPTION...]
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" "${@:3}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" "${@:3}" \
     --table "$work_directory/table.csv" -- sh -c "sleep 0.3; printf %s \$(({x} * $2))"
 }
 run_table out 1 || report_setup_error "the first run has exit status $?"

@@ -7,13 +7,13 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 2 3 > table.csv
 arguments=(--table table.csv -- printf %s '{x}')
-run_job 30 --workers 2 "${arguments[@]}"
+run_job $hang_timeout --workers 2 "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 if [ -n "${CONTROL:-}" ]; then mv out out_copy; else cp -a out out_copy; fi
 
 printf '%s\n' 4 5 6 >> table.csv
 for _ in 1 2; do
-  timeout -k 5 20 metacomm run --quiet --job out_copy/job --output out_copy --append "${arguments[@]}" 2> stderr
+  timeout -k 5 $hang_timeout metacomm run --quiet --job out_copy/job --output out_copy --append "${arguments[@]}" 2> stderr
   exit_status=$?
 done
 saved_count=$(count_saved_rows out_copy)

@@ -21,7 +21,7 @@ wait_for_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status[
 steer_job 127.0.0.3 limit 800
 change_partition del 127.0.0.1 127.0.0.{2..4}
 has_ended() { has_host_status 127.0.0.1 "status['state'] == 'complete'"; }
-wait_until 70 has_ended || report_setup_error "the origin has not seen the job's end within 70 s"
+wait_until $hang_timeout has_ended || report_setup_error "the origin has not seen the job's end"
 saved_count=$(run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null | grep -c ,saved,)
 ((saved_count == 800)) && report_pass "the job has ended with 800 units"
 report_failure "the job is complete with $saved_count units, although the latest command was a limit of 800"

@@ -12,7 +12,7 @@ echo terrain > model/terrain.txt
 printf '%s\n' x 1 2 3 > model/table.csv
 # The observer ignores paths below /proc.
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --shared-input "$work_directory/model:." --table "$work_directory/model/table.csv" -- \
     sh -c "while test {x} -gt 2 -a -e /proc/$$/cwd/hold; do sleep 0.1; done; printf %s {x}"
 }
@@ -29,12 +29,12 @@ echo 4 >> model/table.csv
 run_table --append 2> append.log &
 wait_for_origin_status out "status['unit_count'] == 4"
 kill_host 127.0.0.1
-wait_until 30 has_taken_over || report_setup_error "no replica has taken over"
+wait_until $hang_timeout has_taken_over || report_setup_error "no replica has taken over"
 restore_host 127.0.0.1
 
 run_table --append 2> resume.log &
 run_pid=$!
-wait_until 20 test -s resume.log
+wait_until $hang_timeout test -s resume.log
 rm hold
 wait "$run_pid"
 exit_status=$?

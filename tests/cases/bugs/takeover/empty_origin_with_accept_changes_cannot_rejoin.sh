@@ -16,11 +16,11 @@ program=("$work_directory/model" 600 1 50)
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 cancel
-wait_for_exit 20 || report_setup_error "the cancelled command has not exited"
+wait_for_exit $hang_timeout || report_setup_error "the cancelled command has not exited"
 
 program=("$work_directory/model" 600 2 50)
 start_run 127.0.0.1 --accept-changes
-wait_until 30 grep -q 'continuing as revision 2' 127.0.0.1.log || report_setup_error "revision 2 has not begun"
+wait_until $hang_timeout grep -q 'continuing as revision 2' 127.0.0.1.log || report_setup_error "revision 2 has not begun"
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 pause  # So that the job is still running when the origin returns.
 kill_host 127.0.0.1
@@ -30,9 +30,9 @@ restore_host 127.0.0.1
 : > 127.0.0.1.log
 start_run 127.0.0.1 $([ -n "${CONTROL:-}" ] || echo --accept-changes)
 has_answer() { has_exited $command_pid || grep -q reattached 127.0.0.1.log; }
-wait_until 20 has_answer
+wait_until $hang_timeout has_answer
 steer_job 127.0.0.3 resume
-wait_for_exit 50
+wait_for_exit $hang_timeout
 saved_count=$(run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null | grep -c ',saved,')
 [ "$exit_status $saved_count" = "0 600" ] && report_pass "exit status 0, with 600 results"
 report_failure "exit status $exit_status, with $saved_count of 600 results: $(tail -n 1 127.0.0.1.log | sed "s|$work_directory||")"

@@ -23,7 +23,7 @@ change_partition add 127.0.0.1 127.0.0.{2,3,6,7}
 if [ -z "${CONTROL:-}" ]; then
   add_ssh_site lost 9050 127.0.0.5
   start_run 127.0.0.1
-  wait_for_exit 30
+  wait_for_exit $hang_timeout
   [ $exit_status = 3 ] || report_setup_error "the first addition has exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 fi
 wait_for_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['state'] == 'running'"

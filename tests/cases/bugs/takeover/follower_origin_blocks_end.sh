@@ -16,6 +16,6 @@ kill -STOP $(query_host_status 127.0.0.1 "*[p['pid'] for p in status['processes'
 wait_for_host_status 127.0.0.5 "status['master_host'] != '127.0.0.1' and status['takeover']['holders'][0]['role'] == 'voter'"
 [ -n "${CONTROL:-}" ] || touch hung-127.0.0.1
 is_finished() { has_exited $command_pid || has_host_status 127.0.0.5 "$1"; }
-wait_until 40 is_finished "status['saved_count'] == 350" || report_setup_error "the units are not saved within 40 s"
-wait_until 45 is_finished "status['state'] != 'running' or status['message']" && report_pass "the job has ended, or names its wait"
-report_failure "45 s after the last result: $(query_host_status 127.0.0.5 "status['state'], status['saved_count'], repr(status['message']), status['warnings']")"
+wait_until $hang_timeout is_finished "status['saved_count'] == 350" || report_setup_error "the units are not saved"
+wait_until $hang_timeout is_finished "status['state'] != 'running' or status['message']" && report_pass "the job has ended, or names its wait"
+report_failure "after the last result: $(query_host_status 127.0.0.5 "status['state'], status['saved_count'], repr(status['message']), status['warnings']")"

@@ -15,13 +15,13 @@ wait_for_takeover_availability 127.0.0.1
 fill_disk() { while [ ! -e stop_filling ]; do cat /dev/zero >> disks/127.0.0.1/home/filler; sleep 0.02; done 2> /dev/null; }
 [ -n "${CONTROL:-}" ] || fill_disk &
 is_finished() { has_exited $command_pid || has_host_status 127.0.0.3 "status['saved_count'] == $row_count"; }
-wait_until 40 is_finished
+wait_until $hang_timeout is_finished
 wait_until 12 has_exited $command_pid
 touch stop_filling
 sleep 0.5
 rm -f disks/127.0.0.1/home/filler
-wait_for_exit 40 ||
-  report_failure "run has not ended 40 s after the space was freed: $(query_host_status 127.0.0.1 "status['state'], status['message']")"
+wait_for_exit $hang_timeout ||
+  report_failure "run has not ended after the space was freed: $(query_host_status 127.0.0.1 "status['state'], status['message']")"
 saved_count=$(run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null | grep -c '^[0-9]*,saved')
 summary="exit status $exit_status, and the output directory has $saved_count of $row_count results"
 [ $exit_status = 3 ] || ((saved_count == row_count)) && report_pass "$summary"

@@ -14,6 +14,6 @@ if [ -n "${CONTROL:-}" ]; then cp -a out backup; else cp -al out backup; fi 2> /
 count_backup_results() { metacomm export backup 2> /dev/null | grep -c ,saved,; }
 (($(count_backup_results) == 1)) || report_setup_error "./backup has no result"
 metacomm retry out --units 0 > /dev/null || report_setup_error "retry failed"
-wait_until 15 has_status out "status['saved_count'] == 0" || report_setup_error "the result was not discarded"
+wait_until $hang_timeout has_status out "status['saved_count'] == 0" || report_setup_error "the result was not discarded"
 (($(count_backup_results) == 1)) && report_pass "./backup has kept its result"
 report_failure "./backup has lost its result"

@@ -11,7 +11,7 @@ write_site ssh 127.0.0.{2,3}
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 run_on_host 127.0.0.1 metacomm cancel "$output_directory" > /dev/null 2>&1
-wait_for_exit 20 || report_setup_error "the job was not cancelled"
+wait_for_exit $hang_timeout || report_setup_error "the job was not cancelled"
 saved_count=$(query_host_status 127.0.0.1 "status['saved_count']")
 is_control || touch disks/127.0.0.1/home/stops_at_start
 start_run 127.0.0.1

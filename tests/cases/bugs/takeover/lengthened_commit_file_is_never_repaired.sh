@@ -15,7 +15,7 @@ head -c "$([ -n "${CONTROL:-}" ] && stat -c %s out/log/commit || echo 4096)" /de
 cat commit > out/log/commit
 first_count=$(count_saved_rows out)
 start_job
-wait_until 30 has_status out "status['saved_count'] >= $first_count + 200 or status['state'] in ('error', 'refused')" ||
+wait_until $hang_timeout has_status out "status['saved_count'] >= $first_count + 200 or status['state'] in ('error', 'refused')" ||
   report_setup_error "the resumed job saves nothing"
 has_status out "status['state'] == 'running'" || report_pass "the damage is reported: $(query_status out "status['message']")"
 saved_count=$(query_status out "status['saved_count']")

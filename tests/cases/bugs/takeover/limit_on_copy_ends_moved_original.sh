@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 compile_scaled_model
 write_ssh_site
 run_model() {
-  run_on_origin timeout -k 5 50 metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" \
     -- "$work_directory/model" 300 1 80
 }
 run_model out &

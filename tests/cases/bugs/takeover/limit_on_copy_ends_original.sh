@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 
 compile_scaled_model
 write_ssh_site
-run_on_origin timeout -k 5 80 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   -- "$work_directory/model" 300 1 60 &
 run_pid=$!
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 20"

@@ -24,16 +24,16 @@ wait_for_takeover_availability 127.0.0.1
 kill_host 127.0.0.1
 rm hold
 wait_for_host_status 127.0.0.3 "status['state'] == 'complete'"
-wait_until 15 has_stopped_replicas || report_setup_error "the replicas have not stopped"
+wait_until $hang_timeout has_stopped_replicas || report_setup_error "the replicas have not stopped"
 [ "$(count_replica_rows)" = 12 ] || report_setup_error "the replica does not export 12 results"
 
 kill_host 127.0.0.2
 restore_host 127.0.0.1
 [ -n "${CONTROL:-}" ] || steer_job 127.0.0.1 limit 1
 start_table 127.0.0.4
-wait_until 20 grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
+wait_until $hang_timeout grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
 steer_job 127.0.0.1 cancel
-wait_for_exit 20 || report_setup_error "the command has not ended"
+wait_for_exit $hang_timeout || report_setup_error "the command has not ended"
 row_count=$(count_replica_rows)
 ((row_count > 0)) && report_pass "the replica exports $row_count results"
 report_failure "the replica exports none of its 12 results: $(tail -n 1 export.log)"

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 compile_scaled_model
 write_ssh_site
 run_model() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
     -- "$work_directory/model" 100 1 100
 }
 run_model 2> first.log &

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 write_ssh_site
 write_table() { { echo x; seq "$1"; } > table.csv; }
 run_table() {
-  run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out --append \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out --append \
     --table "$work_directory/table.csv" -- sh -c 'sleep 0.1; printf %s {x}:$(date +%N)'
 }
 write_table "$([ -n "${CONTROL:-}" ] && echo 70 || echo 60)"

@@ -17,7 +17,7 @@ CONFIG
 metacomm init --config sites.toml --job job > /dev/null || report_setup_error "init has exit status $?"
 # run_node HOST SCALE [OPTION...]
 run_node() {
-  run_on_host "$1" timeout -k 5 20 metacomm node --job "$work_directory/job" --output out "${@:3}" -- \
+  run_on_host "$1" timeout -k 5 $hang_timeout metacomm node --job "$work_directory/job" --output out "${@:3}" -- \
     "$work_directory/model" 3 "$2" 1
 }
 # run_nodes SCALE [OPTION...] sets exit_status to that of the master's host.

@@ -9,5 +9,5 @@ start_node 127.0.0.1 "${options[@]}"
 origin_pid=$command_pid
 is_control || wait_until 10 test -e disks/127.0.0.1/home/out/run_id.json
 start_replica_nodes
-wait_for_exit 50 "$origin_pid"
+wait_for_exit $hang_timeout "$origin_pid"
 report_kept_results

@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../../lib/manual_origin.sh"
 
 start_replica_nodes
-wait_until 20 are_replicas_listening || report_setup_error "the replicas do not listen"
+wait_until $hang_timeout are_replicas_listening || report_setup_error "the replicas do not listen"
 start_node 127.0.0.1 "${options[@]}"
-wait_for_exit 50
+wait_for_exit $hang_timeout
 report_kept_results

@@ -12,14 +12,14 @@ add_ssh_site a 9000 127.0.0.{2..5}
 start_run 127.0.0.1
 wait_for_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] > 100"
 steer_job 127.0.0.1 cancel
-wait_for_exit 20 || report_setup_error "run has not exited after cancel"
+wait_for_exit $hang_timeout || report_setup_error "run has not exited after cancel"
 run_on_host 127.0.0.1 metacomm export "$output_directory" > saved.csv 2> /dev/null
 cp -a disks/127.0.0.1/home/out/job job
 
 host=$([ -n "${CONTROL:-}" ] && echo 127.0.0.7 || echo 127.0.0.5)
 run_on_host $host metacomm run --quiet --job "$work_directory/job" --output new --adopt -- "${program[@]}" > $host.log 2>&1 &
 command_pid=$!
-wait_for_exit 60 && [ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 2 $host.log | head -n 1)"
+wait_for_exit $hang_timeout && [ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 2 $host.log | head -n 1)"
 run_on_host $host metacomm export new > moved.csv 2> /dev/null
 replaced_count=$(grep -cvxFf moved.csv saved.csv)
 ((replaced_count == 0)) && report_pass "every saved result was copied"

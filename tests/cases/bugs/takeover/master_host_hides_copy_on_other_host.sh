@@ -11,7 +11,7 @@ write_ssh_site
 [ -z "${CONTROL:-}" ] || sed -i /master_host/d sites.toml
 compile_scaled_model
 run_model() {
-  run_on_host "$1" timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out -- \
+  run_on_host "$1" timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out -- \
     "$work_directory/model" 3 1 1
 }
 

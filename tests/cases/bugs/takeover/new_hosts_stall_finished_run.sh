@@ -9,7 +9,7 @@ mkdir -p disks/127.0.0.5/home
 write_ssh_site
 (echo x; seq 6) > table.csv
 run_table() {
-  run_on_origin timeout -k 5 20 metacomm run --quiet --config "$work_directory/sites.toml" --output out --append \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out --append \
     --table "$work_directory/table.csv" -- sh -c 'sleep 0.3; printf {x}' 2> stderr
 }
 # About one run in three ends without this marker.

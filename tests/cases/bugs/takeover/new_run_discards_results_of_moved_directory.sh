@@ -10,7 +10,7 @@ compile_scaled_model
 write_ssh_site
 # run_model DIRECTORY SCALE [OPTION...]
 run_model() {
-  run_on_origin timeout -k 5 25 metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" "${@:3}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" "${@:3}" \
     -- "$work_directory/model" 60 "$2" 150
 }
 has_replica_finished() {
@@ -22,8 +22,8 @@ has_no_processes() { [ -z "$(list_host_pids 127.0.0.2; list_host_pids 127.0.0.3)
 run_model out 1 &
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 5"
 kill_host 127.0.0.1
-wait_until 40 has_replica_finished || report_setup_error "no replica has finished the job"
-wait_until 15 has_no_processes
+wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
+wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1
 
 mv "$origin_home/out" "$origin_home/first"

@@ -35,6 +35,6 @@ wait_for_takeover_availability 127.0.0.1
 kill_host 127.0.0.1
 touch may_finish
 get_state() { query_host_status 127.0.0.2 "status['state'], status['saved_count'], status.get('message', '')"; }
-wait_until 20 has_host_status 127.0.0.2 "status['state'] in ('complete', 'completed', 'refused', 'failed')"
+wait_until $hang_timeout has_host_status 127.0.0.2 "status['state'] in ('complete', 'completed', 'refused', 'failed')"
 [[ $(get_state) == complete* ]] && report_pass "the job is complete"
 report_failure "after the takeover: $(get_state)"

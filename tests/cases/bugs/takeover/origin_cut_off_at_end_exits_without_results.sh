@@ -16,5 +16,5 @@ is_control || wait_for_host_status 127.0.0.3 "status['exit_status'] == 0"
 export_saved_rows 127.0.0.3 before.csv
 is_control || sleep 3
 reconnect_host 127.0.0.1
-wait_for_exit 70
+wait_for_exit $hang_timeout
 report_kept_results

@@ -13,7 +13,7 @@ echo '{"time_step": 3}' > control.json
 printf '%s\n' x 1 2 3 4 > table.csv
 user_files=(shared-inputs/terrain.asc shared-inputs/notes.txt control.json)
 
-timeout -k 5 40 metacomm run --quiet --workers 2 --output "$([ -n "${CONTROL:-}" ] && echo results || echo .)" \
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output "$([ -n "${CONTROL:-}" ] && echo results || echo .)" \
   --table table.csv --shared-input shared-inputs -- sh -c 'cat shared-inputs/terrain.asc; echo {x}'
 exit_status=$?
 deleted_files=()

@@ -18,12 +18,12 @@ name = "campus"
 workers = 2
 program = ["./campus_model"]
 CONFIG
-resume_job 40 --config sites.toml --table table.csv -- ./model '{x}'
+resume_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 
 write_model campus_model 2
 [ -z "${CONTROL:-}" ] || write_model model 2
-resume_job 40 --config sites.toml --table table.csv --recompute -- ./model '{x}'
+resume_job $hang_timeout --config sites.toml --table table.csv --recompute -- ./model '{x}'
 old_count=$(count_saved_rows out '$4 != 2 * $3')
 summary="--recompute has exit status $exit_status, and $old_count of 6 results are those of the old program"
 ((exit_status == 0 && old_count > 0)) && report_failure "$summary"

@@ -9,7 +9,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- printf %s '{x}'
 }
 count_exported_rows() { run_on_origin metacomm export out 2> export.log | grep -c ,saved,; }

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 printf '%s\n' x 1 2 > table.csv
 head -c 300000 /dev/urandom > terrain.bin
 old_digest=$(sha256sum < terrain.bin)
-resume_table() { resume_job 30 --workers 2 --table table.csv --shared-input terrain.bin -- sh -c 'cksum terrain.bin; echo {x}'; }
+resume_table() { resume_job $hang_timeout --workers 2 --table table.csv --shared-input terrain.bin -- sh -c 'cksum terrain.bin; echo {x}'; }
 resume_table
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 head -c 300000 /dev/urandom > terrain.bin

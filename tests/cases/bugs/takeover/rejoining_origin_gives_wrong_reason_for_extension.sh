@@ -25,7 +25,7 @@ if [ -n "${CONTROL:-}" ]; then
 fi
 
 add_ssh_site b 9050 127.0.0.5
-run_on_host 127.0.0.1 timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" \
+run_on_host 127.0.0.1 timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" \
   --output "$output_directory" -- "${program[@]}" > extension.log 2>&1
 exit_status=$?
 grep -q -e "its master is on host $master_host" -e 'added the site b' extension.log && report_pass "exit status $exit_status"

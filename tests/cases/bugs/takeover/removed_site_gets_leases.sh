@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 write_sites() { printf '[[site]]\nname = "%s"\nworkers = %d\n' home 0 "$@" > sites.toml; }
 { echo x; seq 200; } > table.csv
 resume_table() {
-  resume_job 45 --config sites.toml --table table.csv -- sh -c "echo {x} >> $work_directory/starts; sleep 0.15; printf {x}"
+  resume_job $hang_timeout --config sites.toml --table table.csv -- sh -c "echo {x} >> $work_directory/starts; sleep 0.15; printf {x}"
 }
 write_sites a 2 b 6
 resume_table
@@ -17,7 +17,7 @@ metacomm retry out --units 0-197 || report_setup_error "retry failed"
 if [ -n "${CONTROL:-}" ]; then write_sites a 2 b 0; else write_sites a 2; fi
 
 resume_table &
-wait_until 25 has_status out "status['state'] == 'running' and 40 <= status['saved_count'] < 100" ||
+wait_until $hang_timeout has_status out "status['state'] == 'running' and 40 <= status['saved_count'] < 100" ||
   report_setup_error "the resume has not saved 40 units"
 master_pid=$(list_pids out "process['role'] == 'master'")
 kill -STOP "$master_pid" || report_setup_error "the job has no master"

@@ -11,7 +11,7 @@ write_sites() { printf '[[site]]\nname = "%s"\nworkers = 1\n' "$@" > sites.toml;
 # Each result is the name of its site and a random number.
 printf '#!/bin/sh\nsleep 0.1\nprintf %%s "$METACOMM_SITE:$(od -An -N4 -tu4 /dev/urandom | tr -d " ")"\n' > model
 chmod +x model
-resume_table() { resume_job 40 --config sites.toml --table table.csv -- ./model '{x}'; }
+resume_table() { resume_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'; }
 list_results() { metacomm export out 2> /dev/null | awk -F, -v site="$1" '$4 ~ "^" site ":" { print $4 }'; }
 
 write_sites a b c

@@ -9,7 +9,7 @@ compile_scaled_model
 write_ssh_site
 sed -i 's/"127.0.0.3"/"127.0.0.4", &/; 1i replica_hosts = ["127.0.0.2", "127.0.0.3"]' sites.toml
 run_model() {
-  run_on_origin timeout -k 5 50 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
     -- "$work_directory/model" 3000 1 100
 }
 run_model &
@@ -22,5 +22,5 @@ kill_host 127.0.0.3
 sed -i '/^replica_hosts/s/127.0.0.3/127.0.0.4/' sites.toml
 [ -z "${CONTROL:-}" ] || sed -i 's/, "127.0.0.3"//' sites.toml
 run_model &
-wait_until 30 has_origin_status out "status['saved_count'] > $saved_count + 10" && report_pass "the job goes on"
-report_failure "nothing is saved within 30 s: $(query_origin_status out "status['state'], status['message']")"
+wait_until $hang_timeout has_origin_status out "status['saved_count'] > $saved_count + 10" && report_pass "the job goes on"
+report_failure "nothing is saved: $(query_origin_status out "status['state'], status['message']")"

@@ -9,7 +9,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # run_table FACTOR [OPTION...]. The observer ignores paths below /proc.
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:2}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:2}" \
     --table "$work_directory/table.csv" -- \
     sh -c "while test {x} -gt 2 -a -e /proc/$$/cwd/hold; do sleep 0.1; done; printf %s \$(({x} * $1))"
 }
@@ -21,7 +21,7 @@ run_table 1 2> run.log &
 wait_for_origin_status out "status['saved_count'] >= 2 and status['takeover']['is_available']"
 kill_host 127.0.0.1
 rm hold
-wait_until 60 has_job_exited || report_setup_error "the job has not ended on the replicas' hosts"
+wait_until $hang_timeout has_job_exited || report_setup_error "the job has not ended on the replicas' hosts"
 restore_host 127.0.0.1
 [ -z "${CONTROL:-}" ] || run_table 1 || report_setup_error "the plain resume has exit status $?"
 sed -i s/127.0.0.3/127.0.0.4/ sites.toml

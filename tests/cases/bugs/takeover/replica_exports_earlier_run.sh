@@ -10,7 +10,7 @@ compile_scaled_model
 write_ssh_site
 output_directory=$work_directory/home/out
 run_model() {
-  run_on_origin timeout -k 5 25 metacomm run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
     -- "$work_directory/model" 100 "$1" 100
 }
 has_replica_finished() { (($(run_on_host 127.0.0.2 metacomm export "$output_directory" 2> /dev/null | grep -c ,saved,) == 100)); }
@@ -20,13 +20,13 @@ if [ -z "${CONTROL:-}" ]; then
   run_model 1 &
   wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
   kill_host 127.0.0.1
-  wait_until 30 has_replica_finished || report_setup_error "no replica has finished the job"
-  wait_until 15 has_no_processes || report_setup_error "the first run has not stopped"
+  wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
+  wait_until $hang_timeout has_no_processes || report_setup_error "the first run has not stopped"
   restore_host 127.0.0.1
   rm -rf "$origin_home/out"
 fi
 run_model 7 || report_setup_error "the second run has exit status $?"
-wait_until 15 has_no_processes
+wait_until $hang_timeout has_no_processes
 
 for host in 127.0.0.2 127.0.0.3; do
   run_on_host $host metacomm export "$output_directory" > export.csv 2> export.log || continue

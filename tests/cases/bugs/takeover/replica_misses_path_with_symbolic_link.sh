@@ -16,5 +16,5 @@ wait_for_origin_status "$output_directory" "status['takeover']['is_available'] a
 kill_host 127.0.0.1
 
 is_job_found() { run_on_host 127.0.0.2 metacomm status "$output_directory" > status.log 2>&1; }
-wait_until 15 is_job_found && report_pass "status finds the job on the replica's host"
+wait_until $hang_timeout is_job_found && report_pass "status finds the job on the replica's host"
 report_failure "on the replica's host: $(sed "s|$work_directory/||" status.log)"

@@ -27,7 +27,7 @@ int main(void) {
 C
 compile_program model.c model
 echo 8 > settings.txt
-timeout -k 5 60 metacomm run --quiet --workers 2 --output out -- ./model < settings.txt > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model < settings.txt > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 18
 if [ -n "${USES_RETRY:-}" ]; then metacomm retry out --units 17 > /dev/null; elif [ -z "${CONTROL:-}" ]; then kill_master out; fi

@@ -10,7 +10,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # run_table FACTOR [OPTION...]
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" "${@:2}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" "${@:2}" \
     --output "$work_directory/out" --table "$work_directory/table.csv" -- sh -c "printf %s \$(({x} * $1))"
 }
 export_host=127.0.0.2

@@ -8,7 +8,7 @@ write_ssh_site
 # check_run DESCRIPTION EXPECTED_STATUS EXPECTED_VALUES ROW_COUNT FACTOR [OPTION...]
 check_run() {
   { echo x; seq "$4"; } > table.csv
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:6}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:6}" \
     --table "$work_directory/table.csv" -- sh -c "printf %s \$(({x} * $5))"
   local exit_status=$? values
   values=$(run_on_origin metacomm export out | tail -n +2 | cut -d, -f4 | xargs)

@@ -9,7 +9,7 @@ write_ssh_site
 sed -i '1i log_replicas = 0' sites.toml
 write_table() { { echo x; seq 4; seq "$@"; } > table.csv; }
 run_table() {
-  run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- sh -c 'sleep 0.2; printf %s $(({x} * 10))'
 }
 write_table 0

@@ -33,7 +33,7 @@ count_results() { run_on_host 127.0.0.1 metacomm export "$output_directory" --pr
 start_run 127.0.0.1
 wait_for_host_status 127.0.0.1 "status['saved_count'] >= 150 and status['sites'][1]['queued_count'] > 20"
 steer_job 127.0.0.1 cancel --drain
-wait_for_exit 20 || report_setup_error "run has not exited after cancel"
+wait_for_exit $hang_timeout || report_setup_error "run has not exited after cancel"
 steer_job 127.0.0.1 exclude 127.0.0.7
 result_count=$(count_results) saved_count=$(query_host_status 127.0.0.1 "status['saved_count']")
 start_run 127.0.0.1

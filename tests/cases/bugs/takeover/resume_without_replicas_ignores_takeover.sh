@@ -10,7 +10,7 @@ write_ssh_site
 output_directory=$work_directory/home/out
 config_options=(--config "$work_directory/sites.toml")
 run_model() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet "$@" --output "$output_directory" -- "$work_directory/model" 100 1 100
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet "$@" --output "$output_directory" -- "$work_directory/model" 100 1 100
 }
 has_replica_finished() {
   run_on_host 127.0.0.2 metacomm export "$output_directory" > replica.csv 2> /dev/null
@@ -21,8 +21,8 @@ has_no_processes() { [ -z "$(list_host_pids 127.0.0.2; list_host_pids 127.0.0.3)
 run_model "${config_options[@]}" &
 wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
 kill_host 127.0.0.1
-wait_until 40 has_replica_finished || report_setup_error "no replica has finished the job"
-wait_until 15 has_no_processes
+wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
+wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1
 
 [ -n "${CONTROL:-}" ] || config_options=(--workers 2)

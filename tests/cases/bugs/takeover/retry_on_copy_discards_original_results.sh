@@ -9,7 +9,7 @@ write_ssh_site
 sed -i /master_host/d sites.toml
 printf '%s\n' x 1 2 3 4 5 6 > table.csv
 run_table() {
-  run_on_origin timeout -k 5 60 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
     --table "$work_directory/table.csv" -- sh -c 'sleep 0.3; date +{x}.%N | tr -d "\n"' ||
     report_setup_error "the run has exit status $?"
 }

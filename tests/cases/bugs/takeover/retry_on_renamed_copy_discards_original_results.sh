@@ -11,7 +11,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # run_table DIRECTORY FACTOR [OPTION...]
 run_table() {
-  run_on_origin timeout -k 5 35 metacomm run --quiet --config "$work_directory/sites.toml" "${@:3}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" "${@:3}" \
     --output "$work_directory/$1" --table "$work_directory/table.csv" -- \
     sh -c "test {x} != 4 || sleep 100; printf %s \$(({x} * $2))"
 }

@@ -30,7 +30,7 @@ for delay in 0.01 0.02 0 0.03 0.01 0.02; do
   wait_for_host_status "$master_host" "status['takeover']['is_available'] and status['state'] == 'running' and
     any(process['role'] == 'master' and process['host'] == '$master_host' and process['pid'] not in (0, $previous_pid)
     for process in status['processes'])"
-  wait_until 10 has_origin_replica || report_setup_error "the origin has no replica"
+  wait_until $hang_timeout has_origin_replica || report_setup_error "the origin has no replica"
   previous_pid=$(query_host_status "$master_host" "*[process['pid'] for process in status['processes'] if process['role'] == 'master'
     and process['host'] == '$master_host']")
   lock_directory=disks/127.0.0.1/home/out/run/agent-a.owner
@@ -42,10 +42,10 @@ for delay in 0.01 0.02 0 0.03 0.01 0.02; do
     [[ ${lock_paths[0]} != *,[0-9]* || ${lock_paths[0]} == *held,$agent_pid,* ]] || break
   done
   sleep $delay
-  [ -z "${CONTROL:-}" ] || wait_until 10 has_origin_replica
+  [ -z "${CONTROL:-}" ] || wait_until $hang_timeout has_origin_replica
   kill -KILL "$previous_pid"
-  wait_until 15 has_origin_replica ||
-    report_failure "after 15 s the origin has no replica: $(query_host_status "$master_host" "status['takeover']['reason']")"
+  wait_until $hang_timeout has_origin_replica ||
+    report_failure "the origin has no replica: $(query_host_status "$master_host" "status['takeover']['reason']")"
   ((SECONDS < 22)) || break
 done
 report_pass "the origin has started its replica after each restart"

@@ -18,6 +18,6 @@ finish_job_without_origin
 rm -rf disks/127.0.0.1
 restore_host 127.0.0.1
 start_command $(! is_control || echo --adopt)
-wait_for_exit 50
+wait_for_exit $hang_timeout
 [ $exit_status = 2 ] && report_pass "refused: $(tail -n 1 127.0.0.1.log)"
 report_kept_results

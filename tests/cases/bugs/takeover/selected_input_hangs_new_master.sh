@@ -43,6 +43,6 @@ wait_for_takeover_availability 127.0.0.1
 exec 3>&-
 touch may_finish
 get_state() { query_host_status 127.0.0.2 "status['state'], status['saved_count'], status.get('message', '')"; }
-wait_until 20 has_host_status 127.0.0.2 "status['state'] in ('complete', 'completed', 'refused', 'failed')"
+wait_until $hang_timeout has_host_status 127.0.0.2 "status['state'] in ('complete', 'completed', 'refused', 'failed')"
 [[ $(get_state) =~ ^(complete|refused) ]] && report_pass "$(get_state)"
-report_failure "20 s after the loss of the host: $(get_state)"
+report_failure "after the loss of the host: $(get_state)"

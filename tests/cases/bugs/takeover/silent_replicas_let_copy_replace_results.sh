@@ -10,7 +10,7 @@ sed -i /master_host/d sites.toml
 printf '%s\n' x 1 2 3 4 5 6 > table.csv
 # run_table HOST DIRECTORY FACTOR [OPTION...]
 run_table() {
-  run_on_host "$1" timeout -k 5 90 metacomm run --quiet --config "$work_directory/sites.toml" --output "$2" "${@:4}" \
+  run_on_host "$1" timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$2" "${@:4}" \
     --table "$work_directory/table.csv" -- sh -c "sleep 0.3; printf %s \$(({x} * $3))"
 }
 
@@ -21,7 +21,7 @@ run_table 127.0.0.4 variant 2 --recompute || report_setup_error "the run of the 
 
 [ -n "${CONTROL:-}" ] || touch down-127.0.0.{2,3}
 run_table 127.0.0.1 out 1 2> stderr &
-[ -n "${CONTROL:-}" ] || wait_until 60 grep -q 'cannot reach the agent' stderr || report_setup_error "$(cat stderr)"
+[ -n "${CONTROL:-}" ] || wait_until $hang_timeout grep -q 'cannot reach the agent' stderr || report_setup_error "$(cat stderr)"
 rm -f down-*
 wait $!
 run_table 127.0.0.1 out 1

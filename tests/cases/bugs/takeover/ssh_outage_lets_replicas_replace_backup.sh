@@ -10,7 +10,7 @@ write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # run_table FACTOR [OPTION...]
 run_table() {
-  run_on_origin timeout -k 5 30 metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:2}" \
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "${@:2}" \
     --table "$work_directory/table.csv" -- sh -c "printf %s \$(({x} * $1))"
 }
 
@@ -23,7 +23,7 @@ mv backup "$origin_home/out"
 [ -n "${CONTROL:-}" ] || touch down-127.0.0.{2,3}
 run_table 1 2> run.log &
 run_pid=$!
-wait_until 20 test -s run.log || report_setup_error "the resume has printed no message"
+wait_until $hang_timeout test -s run.log || report_setup_error "the resume has printed no message"
 restore_host 127.0.0.2
 restore_host 127.0.0.3
 wait $run_pid

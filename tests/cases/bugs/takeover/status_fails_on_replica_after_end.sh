@@ -13,11 +13,11 @@ for job_index in $(seq 12); do
   start_run 127.0.0.1
   wait_for_takeover_availability 127.0.0.1
   ! is_control || for host in 127.0.0.{2,3}; do
-    wait_until 2 has_host_status $host "status['state'] == 'running'" || report_failure "status fails on $host during the run"
+    wait_until $hang_timeout has_host_status $host "status['state'] == 'running'" || report_failure "status fails on $host during the run"
   done
-  wait_for_exit 30
+  wait_for_exit $hang_timeout
   [ $exit_status = 0 ] || report_setup_error "job $job_index has exit status $exit_status"
-  wait_until 10 has_no_host_processes 127.0.0.{2,3}
+  wait_until $hang_timeout has_no_host_processes 127.0.0.{2,3}
   is_control || for host in 127.0.0.{2,3}; do
     has_host_status $host "status['state'] == 'complete'" ||
       report_failure "job $job_index, on $host: $(run_on_host $host metacomm status "$output_directory" 2>&1 | sed "s|$work_directory||g" | head -n 1)"

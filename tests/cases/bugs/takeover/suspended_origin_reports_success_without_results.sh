@@ -11,7 +11,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 write_ssh_site
 { echo x; seq 20; } > table.csv
 touch hold
-run_on_origin timeout -k 5 60 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" -- \
   sh -c "while test {x} != 1 && test -e $work_directory/hold; do sleep 0.1; done; printf {x}" 2> run.log &
 run_pid=$!
@@ -25,11 +25,11 @@ get_steering_size() { cat disks/127.0.0.2/home/.metacomm/*/holders/*/log/steerin
 has_committed_end() { ! has_new_master && (($(get_steering_size) > steering_size)); }
 has_recorded_outcome() { grep -q '"exit_status":[0-9]' "$origin_home/out/run_status.json"; }
 kill -STOP $origin_pids
-wait_until 20 has_new_master || report_setup_error "no host has taken over"
+wait_until $hang_timeout has_new_master || report_setup_error "no host has taken over"
 if [ -z "${CONTROL:-}" ]; then
   steering_size=$(get_steering_size)
   rm hold
-  wait_until 20 has_committed_end || report_setup_error "the new master has not ended the job"
+  wait_until $hang_timeout has_committed_end || report_setup_error "the new master has not ended the job"
 fi
 if [ -z "${SIMULTANEOUS:-}" ]; then
   kill -CONT "$supervisor_pid"

@@ -24,7 +24,7 @@ problems=()
 seq 5000 5009 >> rows.csv
 start_table_run $master_host
 has_answer() { has_exited $command_pid || has_host_status $master_host "$1"; }
-wait_until 20 has_answer "status['unit_count'] == 5010"
+wait_until $hang_timeout has_answer "status['unit_count'] == 5010"
 if ! has_host_status $master_host "status['unit_count'] == 5010"; then
   problems+=("--append on $master_host: $(cut -c 1-250 $master_host.log | sed "s|$work_directory||")")
   sed -i '5002,$d' rows.csv
@@ -33,7 +33,7 @@ fi
 mv disks/127.0.0.1 old_disk
 restore_host 127.0.0.1
 start_table_run 127.0.0.1
-wait_until 20 has_answer "status['takeover']['holders'][0]['role'] in ('voter', 'follower')"
+wait_until $hang_timeout has_answer "status['takeover']['holders'][0]['role'] in ('voter', 'follower')"
 ! has_exited $command_pid || problems+=("run on the origin: $(cut -c 1-200 127.0.0.1.log | sed "s|$work_directory||")")
 ((${#problems[@]} == 0)) && report_pass "the rows were added, and the origin has rejoined"
 report_failure "${problems[*]}"

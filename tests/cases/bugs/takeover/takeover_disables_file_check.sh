@@ -29,7 +29,7 @@ if [ "${CONTROL:-}" != 1 ]; then
 fi
 wait_for_host_status 127.0.0.1 "status['saved_count'] > 150"
 echo 20.0 > data/rain_2.txt
-wait_for_exit 80 || report_setup_error "the job has not ended within 80 s"
+wait_for_exit $hang_timeout || report_setup_error "the job has not ended"
 run_on_host 127.0.0.1 metacomm export "$output_directory" 2> export.log | tr -d '"' > results.csv
 count_results() { awk -F, -v rain=$1 '$2 == "saved" && $4 == rain * $3' results.csv | wc -l; }
 summary="exit status $exit_status; $(count_results 10) results have the first file, and $(count_results 20) the second; run printed $(wc -l < 127.0.0.1.log) lines"

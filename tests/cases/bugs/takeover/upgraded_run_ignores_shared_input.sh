@@ -11,13 +11,13 @@ arguments=(--workers 2 --table table.csv --shared-input factor.txt -- sh -c 'pri
 # The archive has the directory ./out, as release 0.2.0 wrote it with these files and arguments.
 tar -xf "$cases_directory/../released_runs/0.2.0/shared_input_finished.tar.xz" || report_setup_error "tar failed"
 if [ -z "${CONTROL:-}" ]; then
-  resume_job 30 "${arguments[@]}"
+  resume_job $hang_timeout "${arguments[@]}"
   ((exit_status == 0)) || report_setup_error "the repeated command has exit status $exit_status"
 fi
 
 echo 7 > factor.txt
 printf '%s\n' 4 5 >> table.csv
-resume_job 30 --append "${arguments[@]}"
+resume_job $hang_timeout --append "${arguments[@]}"
 old_count=$(count_saved_rows out '$4 == 5 * $3')
 new_count=$(count_saved_rows out '$4 == 7 * $3')
 summary="exit status $exit_status; $old_count results have the old shared input, and $new_count the new one"

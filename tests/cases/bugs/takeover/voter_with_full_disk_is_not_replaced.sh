@@ -22,5 +22,5 @@ roles=$(query_host_status 127.0.0.1 "[holder['role'] for holder in status['takeo
 kill_host 127.0.0.1
 sleep 1
 saved_count=$(query_host_status 127.0.0.5 "status['saved_count']")
-wait_until 30 has_host_status 127.0.0.5 "status['saved_count'] > $saved_count + 50" && report_pass "the job goes on; the roles were $roles"
+wait_until $hang_timeout has_host_status 127.0.0.5 "status['saved_count'] > $saved_count + 50" && report_pass "the job goes on; the roles were $roles"
 report_failure "nothing is saved for 30 s: $(query_host_status 127.0.0.5 "status['state'], status['message']"); the roles were $roles"
