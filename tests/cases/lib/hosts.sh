@@ -6,6 +6,7 @@ if [ -z "${IS_IN_NAMESPACES:-}" ]; then
     --kill-child bash "$0"
 fi
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+source "$library_directory/held_units.sh"
 { ip link set lo up && ip rule add pref 100 lookup local && ip rule del pref 0; } || report_setup_error "ip failed"
 cc -O2 "$cases_directory/programs/enter_host.c" -o enter_host &&
   cc -O2 -shared -fPIC "$cases_directory/programs/bind_source.c" -o bind_source.so ||
@@ -35,10 +36,12 @@ wait_for_exit() {
 }
 # export_saved_rows HOST FILE [OPTION...] writes the saved rows that HOST has to FILE.
 export_saved_rows() { run_on_host "$1" metacomm export "$output_directory" "${@:3}" 2> /dev/null | awk -F, '$2 == "saved"' > "$2"; }
-# finish_job_without_origin [EXPORT_OPTION...] kills 127.0.0.1, waits until the replicas have finished the job, and writes ./before.csv.
+# finish_job_without_origin [EXPORT_OPTION...] kills 127.0.0.1, calls release_units, waits until the replicas have finished the job,
+# and writes ./before.csv.
 finish_job_without_origin() {
   wait_for_takeover_availability 127.0.0.1
   kill_host 127.0.0.1
+  release_units
   wait_until $hang_timeout has_host_status 127.0.0.3 "status['exit_status'] == 0" || report_setup_error "the replicas have not finished the job"
   export_saved_rows 127.0.0.3 before.csv "$@"
   [ -s before.csv ] || report_setup_error "127.0.0.3 exports no result"

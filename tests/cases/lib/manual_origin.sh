@@ -9,7 +9,7 @@ start_replica_nodes() {
 # Their ports are 9040 and 9041, and 0A is the state LISTEN.
 are_replicas_listening() { (($(grep -cE ':235[01] 0+:0000 0A' /proc/net/tcp) == 2)); }
 
-compile_scaled_model
+compile_held_model
 write_site manual 127.0.0.{2,3}
 program=("$work_directory/model" 100 1 200)
 start_replica_nodes

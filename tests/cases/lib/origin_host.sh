@@ -6,6 +6,7 @@ if [ -z "${IS_IN_NAMESPACES:-}" ]; then
     --kill-child bash "$0"
 fi
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+source "$library_directory/held_units.sh"
 ip link set lo up || report_setup_error "ip failed"
 cc -O2 "$cases_directory/programs/enter_host.c" -o enter_host || report_setup_error "enter_host.c does not compile"
 export HISTORY_DIRECTORY=$work_directory

@@ -14,8 +14,14 @@ import metacomm
 
 def simulate(x):
     marker = f"$barrier_path.{x}"
+    # A site's later calls wait for the cut, so that s1 has one to finish during it.
+    site = os.environ["METACOMM_SITE"]
+    while os.path.exists(f"$barrier_path.first.{site}") and not os.path.exists("$barrier_path.cut"):
+        open(f"$barrier_path.waiting.{site}", "w").close()
+        time.sleep(0.1)
+    open(f"$barrier_path.first.{site}", "w").close()
     with open(f"$PWD/peaks/{x}.txt", "w") as output:
-        if os.environ["METACOMM_SITE"] == "s1":
+        if site == "s1":
             open(marker, "w").close()
         elif os.path.exists(marker):
             open("$barrier_path.repeated", "w").close()
@@ -31,11 +37,14 @@ def print_empty_count():
 if __name__ == "__main__":
 $1
 SCRIPT
+  is_control && touch barrier.cut
   timeout -k 5 $hang_timeout python3 script.py > stdout 2> stderr &
   job_pid=$!
   wait_until $hang_timeout has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result"
   if ! is_control; then
+    wait_until $hang_timeout test -e barrier.waiting.s1 || report_setup_error "site s1 has started no second call"
     metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
+    touch barrier.cut
     wait_until $hang_timeout test -e barrier.repeated || report_setup_error "site s0 has repeated no call of s1"
     metacomm testbed heal out s1 > /dev/null
   fi

@@ -6,6 +6,7 @@ if [ -z "${IS_IN_NAMESPACES:-}" ]; then
     --kill-child bash "$0"
 fi
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+source "$library_directory/held_units.sh"
 { ip link set lo up && ip rule add pref 100 lookup local && ip rule del pref 0; } || report_setup_error "ip failed"
 cc -O2 "$cases_directory/programs/enter_host.c" -o enter_host &&
   cc -O2 -shared -fPIC "$cases_directory/programs/bind_source.c" -o bind_source.so ||
@@ -96,4 +97,9 @@ write_table() {
   chmod +x member.sh
   table_options=(--table "$work_directory/rows.csv")
   program=("$work_directory/member.sh" '{row}')
+}
+# hold_rows FIRST_ROW makes the members of write_table wait for release_units, from that row on.
+hold_rows() {
+  hold_units
+  sed -i "/^sleep /a $(format_hold_loop "\$1 -ge $1")" member.sh
 }

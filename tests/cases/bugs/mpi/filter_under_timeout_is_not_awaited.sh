@@ -9,7 +9,7 @@ printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize()
 compile_program model.c model
 cat > wrapper.sh <<'SCRIPT'
 #!/bin/bash
-prefix=(timeout 60)
+prefix=(timeout 1000)
 [ "${CONTROL:-0}" != 1 ] || prefix=()
 exec > >(exec "${prefix[@]}" sh -c 'lines=$(cat); sleep 3; echo "$lines" | gzip' > "series.$METACOMM_RANK.gz")
 seq 1000

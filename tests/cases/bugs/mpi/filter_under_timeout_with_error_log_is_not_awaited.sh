@@ -10,7 +10,7 @@ compile_program model.c model
 cat > wrapper.sh <<'SCRIPT'
 #!/bin/bash
 [ "${CONTROL:-0}" = 1 ] || exec 2> "error.$METACOMM_RANK.log"
-exec > >(exec timeout 60 sh -c 'lines=$(cat); sleep 3; echo "$lines" | gzip' > "series.$METACOMM_RANK.gz")
+exec > >(exec timeout 1000 sh -c 'lines=$(cat); sleep 3; echo "$lines" | gzip' > "series.$METACOMM_RANK.gz")
 seq 1000
 ./model
 SCRIPT

@@ -12,7 +12,7 @@ cat > wrapper.sh <<'SCRIPT'
 #!/bin/bash
 exec > >(gzip > "series.$METACOMM_RANK.gz")
 [ "${CONTROL:-0}" != 1 ] || option=--foreground
-timeout $option 60 sh -c 'while sleep 1 && [ -e wrapper.sh ]; do date >> monitor.log; done' &
+timeout $option 1000 sh -c 'while sleep 1 && [ -e wrapper.sh ]; do date >> monitor.log; done' &
 seq 1000
 ./model
 SCRIPT

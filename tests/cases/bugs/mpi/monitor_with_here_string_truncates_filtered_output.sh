@@ -19,7 +19,7 @@ if [ "${FIFO:-0}" = 1 ] && [ "${CONTROL:-0}" != 1 ]; then
   sh -c "$commands" &
 else
   exec > >(gzip > "series.$METACOMM_RANK.gz")
-  if [ "${CONTROL:-0}" = 1 ]; then timeout 60 sh -c "$commands" & else timeout 60 sh <<< "$commands" & fi
+  if [ "${CONTROL:-0}" = 1 ]; then timeout 1000 sh -c "$commands" & else timeout 1000 sh <<< "$commands" & fi
 fi
 seq 1000
 ./model

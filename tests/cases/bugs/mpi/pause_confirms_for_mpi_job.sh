@@ -9,12 +9,12 @@ cat > program.c <<'SOURCE'
 #include <unistd.h>
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  sleep(50);
+  sleep(1000);
   return MPI_Finalize();
 }
 SOURCE
 if [ -n "${CONTROL:-}" ]; then compile_scaled_model; else compile_program program.c model; fi
-metacomm run --quiet --output out --workers 2 -- ./model 500 1 200 > run.log 2>&1 &
+metacomm run --quiet --output out --workers 2 -- ./model 5000 1 200 > run.log 2>&1 &
 wait_until $hang_timeout has_status out "status['state'] == 'running'" || report_setup_error "the job has not started"
 
 metacomm pause out > pause.log 2>&1 || report_pass "pause is refused: $(cat pause.log)"

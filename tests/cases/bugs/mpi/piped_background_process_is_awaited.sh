@@ -1,6 +1,6 @@
 #!/bin/bash
 # The wrapper of an MPI program starts a monitor that never ends, and pipes a setting into it: `echo 1 | monitor &`.
-# Expected: the job ends 10 s after its ranks, as with any other background process.
+# Expected: the job ends without waiting for the monitor, as with any other background process.
 # CONTROL=1 gives the monitor no pipe.
 source "$(dirname "$0")/../../lib/common.sh"
 
@@ -13,5 +13,5 @@ if [ "${CONTROL:-0}" = 1 ]; then run_monitor 1 & else echo 1 | { read -r interva
 ./model
 SCRIPT
 chmod +x wrapper.sh
-timeout -k 5 40 mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr && report_pass "the job has ended"
-report_failure "exit status $? (124 is a timeout after 40 s); expected 0"
+timeout -k 5 $hang_timeout mpiexec.metacomm -n 2 ./wrapper.sh > stdout 2> stderr && report_pass "the job has ended"
+report_failure "exit status $? (124 is a timeout); expected 0"

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
     if (fscanf(fopen(argv[1], "r"), "%d", &value) != 1) return 1;
     fclose(fopen(argv[2], "w"));
     sleep(4);
+    while (value == 1 && access(argv[3], F_OK) != 0) usleep(10000);
     value *= 100;
     MPI_Send(&value, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
   } else {
@@ -33,12 +34,12 @@ add_host 2
 printf '#!/bin/sh\nsleep %s\nexec ssh -F "%s" "$@"\n' "${LOGIN_SECONDS:-1}" "$PWD/ssh/config" > delayed_login
 chmod +x delayed_login
 write_two_sites 'hosts = ["10.9.0.2"]' "ssh_command = [\"$PWD/delayed_login\"]"
-program=("$PWD/model" "$PWD/input" "$PWD/has_started")
+program=("$PWD/model" "$PWD/input" "$PWD/has_started" "$PWD/may_send")
 
 echo 1 > input
 start_job $hang_timeout "${program[@]}"
 wait_until $hang_timeout test -e has_started || report_setup_error "rank 1 did not start: $(tail -n 1 stderr)"
-[ "${CONTROL:-0}" = 1 ] || cut_off_host 2
+[ "${CONTROL:-0}" = 1 ] || { cut_off_host 2; touch may_send; }
 timeout $hang_timeout metacomm cancel out > /dev/null || report_setup_error "metacomm cancel failed"
 finish_job
 [ ! -s stdout ] || report_setup_error "the first launch was not cancelled in time"

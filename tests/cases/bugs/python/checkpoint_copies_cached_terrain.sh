@@ -27,6 +27,9 @@ def simulate(scale):
         state.update(day=state["day"] + 1, total=state["total"] + state["get_height"](state["day"]))
         metacomm.save_checkpoint(state)
         if state["day"] == 8 and not os.path.isdir("has_died"):
+            while not os.path.exists("/proc/self/cwd/may_die"):  # The observer ignores paths below /proc.
+                time.sleep(0.05)
+                metacomm.save_checkpoint(state)
             os.mkdir("has_died")
             os.kill(os.getpid(), signal.SIGKILL)
     return state["total"]
@@ -34,6 +37,8 @@ def simulate(scale):
 print(metacomm.map(simulate, {"scale": [1]}, output="out", config="sites.toml", progress=False)["value"][0])
 PYTHON
 printf 'checkpoint_interval = "200ms"\nspool_size = "64MiB"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+has_checkpoint() { find out -path '*/checkpoints/*' -type f -size +0 2> /dev/null | grep -q .; }
+(wait_until $hang_timeout has_checkpoint; touch may_die) &
 timeout -k 5 $hang_timeout python3 script.py "${CONTROL:-0}" > stdout 2> stderr || report_failure "exit status $?: $(tail -n 1 stderr)"
 [ -d has_continued ] && report_pass "the unit has continued"
 report_failure "the unit began again on day 0"

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/python.sh"
 
 printf 'checkpoint_interval = "1s"\n[[site]]\nname = "home"\nworkers = 1\n' > sites.toml
 cat > script.py <<'PYTHON'
-import metacomm, time
+import metacomm, os, time
 
 PARAMETERS = {"roughness": 0.0}
 
@@ -25,6 +25,8 @@ def simulate(roughness, step_seconds):
         reach.advance_day()
         time.sleep(step_seconds)
         metacomm.save_checkpoint(reach)
+    while step_seconds > 0 and os.path.exists("/proc/self/cwd/hold"):  # The observer ignores paths below /proc.
+        time.sleep(0.05)
     return reach.volume
 
 table = {"roughness": [1.0, 2.0, 3.0, 4.0], "step_seconds": [0.0, 0.08, 0.0, 0.0]}
@@ -35,7 +37,9 @@ kill_worker() {
   wait_until $hang_timeout has_status out "any(process['role'] == 'worker' for process in status['processes'])" || return
   sleep 4
   kill -KILL $(list_pids out "process['role'] == 'worker'") && touch worker_was_killed
+  rm hold
 }
+[ -n "${CONTROL:-}" ] || touch hold
 [ -n "${CONTROL:-}" ] || kill_worker &
 run_script
 [ -n "${CONTROL:-}" ] || [ -e worker_was_killed ] || report_setup_error "no worker was killed"

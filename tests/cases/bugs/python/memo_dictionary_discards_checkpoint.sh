@@ -23,6 +23,9 @@ def simulate(scale):
         state.update(day=state["day"] + 1, total=state["total"] + state["get_rain"](state["day"]))
         metacomm.save_checkpoint(state)
         if state["day"] == 19 and not os.path.isdir("has_died"):
+            while not os.path.exists("/proc/self/cwd/may_die"):  # The observer ignores paths below /proc.
+                time.sleep(0.05)
+                metacomm.save_checkpoint(state)
             os.mkdir("has_died")
             os.kill(os.getpid(), signal.SIGKILL)
     if first_day > 0:
@@ -33,6 +36,8 @@ print(metacomm.map(simulate, {"scale": [1]}, per_process=["cache"], output="out"
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 require_refusal_without_declaration 0
+has_checkpoint() { find out -path '*/checkpoints/*' -type f -size +0 2> /dev/null | grep -q .; }
+(wait_until $hang_timeout has_checkpoint; touch may_die) &
 run_script "${CONTROL:-0}"
 require_success script.py
 [ -d has_continued ] && report_pass "the unit has continued"

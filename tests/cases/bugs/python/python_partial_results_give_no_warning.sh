@@ -9,7 +9,7 @@ write_table 8
 echo 'order = "id"' > sites.toml
 printf '[[site]]\nname = "home"\nworkers = 1\n' >> sites.toml
 timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column peak=-,shape=scalar -- \
-  sh -c 'test {x} -le 4 || sleep 60; echo {x}' > /dev/null 2>&1 &
+  sh -c 'test {x} -le 4 || sleep 1000; echo {x}' > /dev/null 2>&1 &
 wait_for_saved_count out 4
 metacomm cancel out > /dev/null 2>&1
 wait

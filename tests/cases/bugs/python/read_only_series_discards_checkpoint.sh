@@ -21,6 +21,9 @@ def simulate(scale):
         state.update(day=state["day"] + 1, total=state["total"] + state["get_rain"](state["day"]))
         metacomm.save_checkpoint(state)
         if state["day"] == 19 and not os.path.isdir("has_died"):
+            while not os.path.exists("/proc/self/cwd/may_die"):  # The observer ignores paths below /proc.
+                time.sleep(0.05)
+                metacomm.save_checkpoint(state)
             os.mkdir("has_died")
             os.kill(os.getpid(), signal.SIGKILL)
     if first_day > 0:
@@ -30,6 +33,8 @@ def simulate(scale):
 print(metacomm.map(simulate, {"scale": [1]}, output="out", config="sites.toml", progress=False)["value"][0])
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+has_checkpoint() { find out -path '*/checkpoints/*' -type f -size +0 2> /dev/null | grep -q .; }
+(wait_until $hang_timeout has_checkpoint; touch may_die) &
 run_script "${CONTROL:-0}"
 require_success script.py
 [ -d has_continued ] && report_pass "the unit has continued"

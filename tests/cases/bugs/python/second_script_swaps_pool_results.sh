@@ -22,11 +22,15 @@ with metacomm.Pool(output="out", workers=2, progress=False) as pool:
     first_future = pool.submit(simulate, first_depth)
     first_future.add_done_callback(submit_next_trial)
     print(first_future.result(), next_futures.get().result())
+    while first_depth == 1 and pathlib.Path("/proc/self/cwd/hold").exists():
+        time.sleep(0.05)
 PYTHON
 
 run_second_script() {
   wait_until $hang_timeout test -e is_in_callback && timeout -k 1 $hang_timeout python3 script.py 1001 > second_stdout 2> second_stderr
+  rm hold
 }
+[ -n "${CONTROL:-}" ] || touch hold  # The first script keeps its Pool open until the second one has ended.
 [ -n "${CONTROL:-}" ] || run_second_script &
 run_script 1
 wait

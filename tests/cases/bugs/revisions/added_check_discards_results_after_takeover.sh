@@ -8,10 +8,12 @@ source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 write_settings
 add_ssh_site a 9000 127.0.0.{2..4}
 member_seconds=0.1 write_table 200
+hold_rows 150
 sed -i '$s|.*|echo "done $(od -An -N8 -tx8 /dev/urandom)"|' member.sh
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_takeover_availability 127.0.0.1
 kill_host 127.0.0.1
+release_units
 wait_for_host_status 127.0.0.4 "status['state'] == 'complete'"
 export_results() { run_on_host $1 metacomm export "$output_directory" 2> /dev/null | grep ,saved,; }
 export_results 127.0.0.4 > saved.csv

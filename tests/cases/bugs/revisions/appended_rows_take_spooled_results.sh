@@ -21,17 +21,19 @@ CONFIG
 write_table() { { echo x; seq 4; seq "$@"; } > table.csv; }
 run_table() {
   run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
-    --table "$work_directory/table.csv" -- sh -c 'sleep 5; printf %s $(({x} * 10))'
+    --table "$work_directory/table.csv" -- sh -c "sleep 5; $(format_hold_loop '{x} -gt 4')"'; printf %s $(({x} * 10))'
 }
 write_table 0
 run_table || report_setup_error "the first run has exit status $?"
 cp -a "$origin_home/out" backup
 
 write_table 101 112
+hold_units
 run_table --append &
 wait_for_origin_status out "status['sites'][1]['running_count'] > 0"
 sleep 2
 kill_host 127.0.0.1
+release_units
 sleep 5
 restore_host 127.0.0.1
 wait

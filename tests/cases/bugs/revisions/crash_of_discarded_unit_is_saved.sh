@@ -3,6 +3,7 @@
 # it crash after 8 s. Meanwhile unit 0 is retried, which discards round 2. max_attempts is 1.
 # Expected: both units run again and are saved, and the job ends with status 0.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/held_units.sh"
 
 cat > model.c <<'SOURCE'
 #include <metacomm.h>
@@ -20,6 +21,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   fclose(file);
   if (*(const int*)input < 0) {
     sleep(8);
+    while (access(HOLD_PATH, F_OK) == 0) usleep(10000);
     if (crashes) abort();
     return 1;
   }
@@ -41,7 +43,8 @@ int main(int argument_count, char** arguments) {
                                         .handle_result = handle_result, .plan_next_round = plan_next_round});
 }
 SOURCE
-compile_program model.c model
+compile_program model.c model "-DHOLD_PATH=\"$hold_path\""
+hold_units
 printf 'max_attempts = 1\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch starts
 timeout $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model $((1 - ${CONTROL:-0})) 2> stderr &
@@ -49,6 +52,7 @@ run_pid=$!
 wait_until $hang_timeout grep -q 'unit 1 input -1' starts || report_setup_error "unit 1 did not start"
 touch is_repaired
 metacomm retry out --units 0 --yes > /dev/null || report_setup_error "retry has failed"
+release_units
 wait $run_pid
 exit_status=$?
 

@@ -11,7 +11,7 @@ printf '%s\n' x 1 2 > model/table.csv
 echo 5 > model/factor.txt
 run_table() {
   exec metacomm run --quiet --output out --workers 1 --table model/table.csv --shared-input model:. "$@" -- \
-    sh -c 'test {x} = 1 || sleep 100; cat factor.txt'
+    sh -c 'test {x} = 1 || sleep 1000; cat factor.txt'
 }
 run_table 2> first.log &
 wait_for_saved_count out 1

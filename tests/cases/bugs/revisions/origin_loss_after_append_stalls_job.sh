@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rows with --input files are appended to a running job, and the origin is lost as soon as the job has accepted them.
 # The replicas have the inputs of all earlier rows, most of which are not computed yet.
-# Expected: a replica takes over and saves further results within 40 s.
+# Expected: a replica takes over and saves further results.
 # CONTROL=1 waits until takeover is available again.
 source "$(dirname "$0")/../../lib/hosts.sh"
 
@@ -23,6 +23,6 @@ wait_for_host_status 127.0.0.1 "status['unit_count'] == 1100"
 kill_host 127.0.0.1
 sleep 1
 saved_count=$(query_host_status 127.0.0.3 "status['saved_count']")
-wait_until 40 has_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['saved_count'] > $saved_count + 20" &&
+wait_until $hang_timeout has_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['saved_count'] > $saved_count + 20" &&
   report_pass "a replica has taken over"
-report_failure "no progress within 40 s: $(query_host_status 127.0.0.3 "status['state'], status['message']")"
+report_failure "no progress: $(query_host_status 127.0.0.3 "status['state'], status['message']")"

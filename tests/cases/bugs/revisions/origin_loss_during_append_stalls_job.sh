@@ -9,12 +9,14 @@ mkdir $origin_home/rain
 for x in $(seq 150); do head -c "$x" /dev/zero > "$origin_home/rain/$x.txt"; done
 for x in $(seq 151 170); do head -c 5000000 /dev/urandom > "$origin_home/rain/$x.txt"; done
 { echo x; seq 140; } > $origin_home/table.csv
-program=(sh -c 'sleep 0.2; test "$(wc -c < rain.txt)" = $(({x} > 150 ? 5000000 : {x}))')
+hold_units
+program=(sh -c "$(format_hold_loop '{x} -gt 100')"'; sleep 0.2; test "$(wc -c < rain.txt)" = $(({x} > 150 ? 5000000 : {x}))')
 options=(--table table.csv --input 'rain/{x}.txt:rain.txt' --append)
 write_site ssh 127.0.0.{2,3}
 start_run 127.0.0.1 "${options[@]}"
 wait_for_takeover_availability 127.0.0.1
 run_on_host 127.0.0.1 metacomm pause "$output_directory" > /dev/null || report_setup_error "pause failed"
+release_units
 seq 141 150 >> $origin_home/table.csv
 start_run 127.0.0.1 "${options[@]}"
 wait_for_host_status 127.0.0.1 "status['unit_count'] == 150"

@@ -11,6 +11,7 @@ cat > model.c <<'C'
 #include <unistd.h>
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   usleep(150000);
+  while (unit_id >= 150 && access(HOLD_PATH, F_OK) == 0) usleep(10000);
   *(int*)result = unit_id;
   return 0;
 }
@@ -22,13 +23,15 @@ int main(void) {
   return status;
 }
 C
-compile_program model.c model
+compile_program model.c model "-DHOLD_PATH=\"$hold_path\""
+hold_units
 program=("$work_directory/model")
 write_settings
 add_ssh_site a 9000 127.0.0.{2,3}
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 limit 100
+release_units
 wait_until $hang_timeout test -e disks/127.0.0.1/home/has_returned || report_setup_error "mc_run_ensemble has not returned"
 [ -z "${CONTROL:-}" ] || wait_until $hang_timeout has_exited $command_pid
 steer_job 127.0.0.1 limit --undo

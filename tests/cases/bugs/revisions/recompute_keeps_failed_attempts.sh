@@ -16,7 +16,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   fputs("\n", file);
   const long attempt_count = ftell(file);
   fclose(file);
-  if (attempt_count > FAILURE_COUNT) sleep(100);
+  if (attempt_count > FAILURE_COUNT) sleep(1000);
   return mc_set_failure_message("the solver diverged");
 }
 int main(void) { return mc_run_ensemble(&(mc_ensemble){.unit_count = 100, .result_type = MPI_INT, .compute_result = compute_result}); }

@@ -9,7 +9,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 printf '%s\n' x 1 2 3 > table.csv
 run_job $hang_timeout --workers 1 --table table.csv -- sh -c 'echo {x}'
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
-run_table() { exec metacomm run --quiet --output out --table table.csv "$@" -- sh -c 'sleep 100; echo {x}'; }
+run_table() { exec metacomm run --quiet --output out --table table.csv "$@" -- sh -c 'sleep 1000; echo {x}'; }
 run_table --workers 1 --recompute 2> first.log &
 wait_until $hang_timeout has_status out "status['running_count'] == 1" || report_setup_error "no member has started"
 

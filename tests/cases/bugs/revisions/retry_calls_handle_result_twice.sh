@@ -3,6 +3,7 @@
 # calls of handle_result, as it would to write its summary after the last unit.
 # Expected: the master that ends the job has 100 calls, one for each unit.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/held_units.sh"
 
 cat > model.c <<'SOURCE'
 #include <metacomm.h>
@@ -11,6 +12,7 @@ cat > model.c <<'SOURCE'
 static int call_count;
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   usleep(200000);
+  while (unit_id == 99 && access(HOLD_PATH, F_OK) == 0) usleep(10000);
   return unit_id == 1 && access("is_repaired", F_OK) != 0;
 }
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {
@@ -24,7 +26,8 @@ int main(void) {
   return status;
 }
 SOURCE
-compile_program model.c model
+compile_program model.c model "-DHOLD_PATH=\"$hold_path\""
+hold_units
 timeout $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 wait_until $hang_timeout has_status out "status['failed_count'] == 1 and status['state'] == 'running'" ||
@@ -33,6 +36,7 @@ if ((!${CONTROL:-0})); then
   touch is_repaired
   metacomm retry out > /dev/null || report_setup_error "retry has failed"
 fi
+release_units
 wait $run_pid
 exit_status=$?
 

@@ -4,11 +4,13 @@
 # Expected: after a retry and a repetition of the command, status 0, and that member has the corrected rainfall.
 # CONTROL=1 gives the file with --input, for which the retry works once the job has stopped.
 source "$(dirname "$0")/../../lib/serial.sh"
+source "$library_directory/held_units.sh"
 
 row_count=$([ -n "${CONTROL:-}" ] && echo 3000 || echo 30)
 mkdir rain
 for ((row = 1; row <= row_count; ++row)); do echo 1 > rain/$row.txt; done
-echo '[ $1 -gt 30 ] || sleep 0.3; echo $(($1 * $(cat "$2"))) > flow.txt' > run.sh
+hold_units
+echo "$(format_hold_loop '$1 -gt 20')"'; [ $1 -gt 30 ] || sleep 0.3; echo $(($1 * $(cat "$2"))) > flow.txt' > run.sh
 write_table "$row_count"
 run_arguments=(--workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout)
 [ -z "${CONTROL:-}" ] || run_arguments+=(--input 'rain/{x}.txt:rain.txt')
@@ -17,6 +19,7 @@ timeout -k 5 $hang_timeout metacomm run --quiet --output out "${run_arguments[@]
 run_pid=$!
 wait_for_saved_count out 16
 echo 2 > "rain/$row_count.txt"
+release_units
 wait $run_pid
 first_exit_status=$?
 ((first_exit_status <= 1)) || report_setup_error "the first run has exit status $first_exit_status"

@@ -16,7 +16,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   fclose(file);
   /* The first unit of rank 3, at s1, is long. */
   static int execution_count;
-  usleep(execution_count++ == 0 && strcmp(getenv("METACOMM_RANK"), "3") == 0 ? 100000000 : 500000);
+  usleep(execution_count++ == 0 && strcmp(getenv("METACOMM_RANK"), "3") == 0 ? 1000000000 : 500000);
   return 0;
 }
 int main(void) {
@@ -29,6 +29,8 @@ sed -i '1i reissue_timeout = "4s"' sites.toml
 touch starts
 metacomm run --quiet --config sites.toml --output out -- ./model 2> stderr &
 wait_for_saved_count out 40
+has_started_at_site() { (($(awk '$2 == "s1" { print $3 }' starts | sort -u | wc -l) == 3)); }
+wait_until $hang_timeout has_started_at_site || report_setup_error "a worker of s1 has started no unit"
 worker_pid=$(list_pids out "process['role'] == 'worker' and process['rank'] == 3")
 unit_id=$(awk -v pid="$worker_pid" '$3 == pid && $2 == "s1" { print $1 }' starts)
 [[ $unit_id =~ ^[0-9]+$ ]] || report_setup_error "rank 3 does not run one long unit at s1"

@@ -8,12 +8,16 @@ source "$(dirname "$0")/../../lib/common.sh"
 compile_scaled_model
 printf '[[site]]\nname = "%s"\nworkers = 1\n' a b > sites.toml
 arguments=(--config sites.toml -- ./model 60 1 50)
-run_job $hang_timeout "${arguments[@]}"
-((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 # Prints unit_id,status,value,nonce of the results of site b.
 list_site_results() { metacomm export out --provenance 2> /dev/null | awk -F, '$5 == "b"' | cut -d, -f1-4; }
-list_site_results > before.csv
-[ -n "$(awk -F, '$1 >= 4' before.csv)" ] || report_setup_error "site b has saved no unit from 4 on"
+# Site a may finish the job before site b has started.
+run_job_at_both_sites() {
+  run_job $hang_timeout "${arguments[@]}"
+  ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
+  list_site_results > before.csv
+  [ -n "$(awk -F, '$1 >= 4' before.csv)" ]
+}
+wait_until $hang_timeout run_job_at_both_sites || report_setup_error "site b has saved no unit from 4 on"
 
 [ -n "${CONTROL:-}" ] || metacomm limit out 4 > /dev/null || report_setup_error "limit has failed"
 metacomm retry out --site b > retry.log 2>&1 || report_pass "retry is refused"

@@ -8,7 +8,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 mkdir model
 printf '%s\n' x 1 > model/table.csv
-run_table() { exec metacomm run --quiet --output out --workers 1 --table model/table.csv --shared-input model:. "$@" -- sleep 100; }
+run_table() { exec metacomm run --quiet --output out --workers 1 --table model/table.csv --shared-input model:. "$@" -- sleep 1000; }
 run_table 2> first.log &
 wait_until $hang_timeout has_status out "status['running_count'] == 1" || report_setup_error "no member has started"
 has_rows() { has_status out "status['unit_count'] == $row_count"; }

@@ -20,7 +20,7 @@ CONFIG
 [ -n "${CONTROL:-}" ] || echo 'send_program = true' >> sites.toml
 printf '#!/bin/sh\nsleep 0.3\nprintf %%s "$1"\n' > model
 chmod +x model
-{ echo x; seq 60; } > table.csv
+{ echo x; seq 6000; } > table.csv
 run_table() {
   run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out "$@" \
     --table "$work_directory/table.csv" -- "$work_directory/model" '{x}'
@@ -31,10 +31,10 @@ run_on_origin metacomm pause out || report_setup_error "pause failed"
 wait_for_origin_status out "status['state'] == 'paused'"
 kill_host 127.0.0.2
 
-seq 61 64 >> table.csv
+seq 6001 6004 >> table.csv
 { run_table --append 2> append.log; echo $? > append_status; } &
-has_append_ended() { [ -s append_status ] || has_origin_status out "status['unit_count'] == 64"; }
+has_append_ended() { [ -s append_status ] || has_origin_status out "status['unit_count'] == 6004"; }
 wait_until $hang_timeout has_append_ended || report_setup_error "the second command has neither appended nor ended"
 unit_count=$(query_origin_status out "status['unit_count']")
-((unit_count == 64)) && report_pass "the job has 64 units"
-report_failure "exit status $(cat append_status), and the job has $unit_count of 64 units: $(head -n 1 append.log)"
+((unit_count == 6004)) && report_pass "the job has 6004 units"
+report_failure "exit status $(cat append_status), and the job has $unit_count of 6004 units: $(head -n 1 append.log)"

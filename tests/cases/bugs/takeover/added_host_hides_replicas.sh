@@ -5,7 +5,7 @@
 # CONTROL=1 adds no host.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 output_directory=$work_directory/home/out
 run_model() {
@@ -22,6 +22,7 @@ count_kept_results() { run_on_origin metacomm export "$output_directory" 2> /dev
 run_model &
 wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
 kill_host 127.0.0.1
+release_units
 wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
 wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1

@@ -5,7 +5,7 @@
 # CONTROL=1 adds no host.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
-compile_scaled_model
+compile_held_model
 program=("$work_directory/model" 1000 1 50)
 write_settings
 add_ssh_site a 9000 127.0.0.{2..5}
@@ -20,6 +20,7 @@ fi
 wait_for_host_status 127.0.0.1 "status['saved_count'] > 200"
 steer_job 127.0.0.1 cancel
 wait_for_exit $hang_timeout || report_setup_error "run has not exited after cancel"
+release_units
 run_on_host 127.0.0.1 metacomm export "$output_directory" > saved.csv 2> /dev/null
 kill_host 127.0.0.1
 mv disks/127.0.0.1 old_disk

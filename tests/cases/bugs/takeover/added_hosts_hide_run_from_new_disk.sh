@@ -8,9 +8,11 @@ source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 write_settings
 add_ssh_site a 9000 127.0.0.2 127.0.0.3
 write_table 150
+hold_rows 100
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 pause
+release_units
 if ((${CONTROL:-0})); then hosts=(127.0.0.{2..4}); else hosts=(127.0.0.{2..8}); fi
 write_settings
 add_ssh_site a 9000 "${hosts[@]}"

@@ -6,13 +6,14 @@
 # CONTROL=1 repeats the command on a host that is not in the list.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
-compile_scaled_model
+compile_held_model
 program=("$work_directory/model" 600 1 50)
 write_configuration() { echo 'reissue_timeout = "3s"' > sites.toml; add_ssh_site a 9000 "$@"; }
 write_configuration 127.0.0.{1..4}
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 kill_host 127.0.0.1
+release_units
 wait_for_host_status 127.0.0.4 "status['state'] == 'complete'"
 run_on_host 127.0.0.4 metacomm export "$output_directory" > saved.csv 2> /dev/null
 (($(wc -l < saved.csv) == 601)) || report_setup_error "the replica does not export 600 results"

@@ -10,11 +10,12 @@ source "$(dirname "$0")/../../lib/hosts.sh"
 # Their ports are 9040 and 9041, and 0A is the state LISTEN.
 # shellcheck disable=SC2317 # wait_until calls it.
 are_replicas_listening() { (($(grep -cE ':235[01] 0+:0000 0A' /proc/net/tcp) == 2)); }
-compile_scaled_model
+compile_held_model
 write_site manual 127.0.0.{2,3}
 program=("$work_directory/model" 60 1 200)
 for host in 127.0.0.{3,2,1}; do start_node "$host"; done
 if is_control; then
+  release_units
   wait_for_exit $hang_timeout
   wait_until $hang_timeout has_no_host_processes 127.0.0.{2,3}
 else

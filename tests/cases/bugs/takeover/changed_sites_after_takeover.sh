@@ -5,7 +5,7 @@
 # CONTROL=1 keeps the configuration, and steers no copy.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
-compile_scaled_model
+compile_held_model
 program=("$work_directory/model" 1500 3 50)
 export_results() { run_on_host "$1" metacomm export "$output_directory" --provenance --status saved 2> /dev/null; }
 write_settings
@@ -13,6 +13,7 @@ add_ssh_site a 9000 127.0.0.{2..4}
 add_ssh_site b 9200 127.0.0.{6,7}
 start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
+wait_for_host_status 127.0.0.1 "status['sites'][1]['saved_count'] > 0"
 kill_host 127.0.0.1
 wait_for_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['takeover']['is_available']"
 export_results 127.0.0.3 > before.csv
@@ -34,6 +35,7 @@ if [ -z "${CONTROL:-}" ]; then
   run_on_host 127.0.0.1 metacomm pause "$work_directory/home/copy"
   run_on_host 127.0.0.1 metacomm cancel "$work_directory/home/copy"
 fi > copy.log 2>&1
+release_units
 wait_for_exit $hang_timeout
 export_results 127.0.0.1 > after.csv
 replaced_count=$(grep -cvxFf after.csv before.csv)

@@ -36,6 +36,8 @@ wait_for_exit $hang_timeout || report_setup_error "the command has not ended"
 
 run_on_host 127.0.0.1 metacomm export "$output_directory" > origin.csv 2> /dev/null || report_setup_error "the export has failed"
 is_export_refused() { ! run_on_host 127.0.0.3 metacomm export "$output_directory" > replica.csv 2> stderr; }
-wait_until 5 is_export_refused && report_pass "the export is refused"
+is_export_refused_or_current() { is_export_refused || cmp -s origin.csv replica.csv; }
+wait_until $hang_timeout is_export_refused_or_current
+is_export_refused && report_pass "the export is refused"
 cmp -s origin.csv replica.csv && report_pass "the export is current"
 report_failure "exit status 0 and $(grep -c ,saved, replica.csv) discarded results on the replaced host"

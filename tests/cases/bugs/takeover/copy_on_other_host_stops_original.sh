@@ -4,7 +4,7 @@
 # CONTROL=1 does not run the copy.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 sed -i /master_host/d sites.toml
 run_model() {
@@ -16,6 +16,7 @@ run_pid=$!
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 10"
 cp -a "$origin_home/out" disks/127.0.0.4/home/
 [ -n "${CONTROL:-}" ] || run_model 127.0.0.4 &
+release_units
 wait $run_pid
 exit_status=$?
 saved_count=$(run_on_origin metacomm export out | grep -c ,saved,)

@@ -9,7 +9,7 @@
 # CONTROL=1 omits --accept-changes from the last command.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
-compile_scaled_model
+compile_held_model
 write_settings
 add_ssh_site a 9000 127.0.0.{2..4}
 program=("$work_directory/model" 600 1 50)
@@ -23,6 +23,7 @@ start_run 127.0.0.1 --accept-changes
 wait_until $hang_timeout grep -q 'continuing as revision 2' 127.0.0.1.log || report_setup_error "revision 2 has not begun"
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 pause  # So that the job is still running when the origin returns.
+release_units
 kill_host 127.0.0.1
 wait_for_host_status 127.0.0.3 "status['master_host'] != '127.0.0.1' and status['takeover']['is_available']"
 mv disks/127.0.0.1 old_disk

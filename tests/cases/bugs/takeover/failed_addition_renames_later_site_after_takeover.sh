@@ -40,11 +40,12 @@ cp original.toml sites.toml
 add_ssh_site later 9100 127.0.0.8
 start_run $master_host
 wait_for_host_status $master_host "any(site['name'] == 'later' and site['saved_count'] > 0 for site in status['sites'])"
-# The other replica is stopped briefly, so that its log is not later than the origin's.
+# The other replica is cut off until further results are saved, so that the origin has the later log.
 other_host=$([ $master_host = 127.0.0.2 ] && echo 127.0.0.3 || echo 127.0.0.2)
 wait_for_host_status $master_host "status['master_host'] == '$master_host' and status['takeover']['is_available']"
 change_partition add $other_host $master_host
-sleep 0.5
+saved_count=$(query_host_status $master_host "status['saved_count']")
+wait_for_host_status $master_host "status['saved_count'] > $saved_count + 10"
 kill_host $master_host
 wait_for_host_status 127.0.0.1 "status['master_host'] == '127.0.0.1' and status['state'] == 'running'"
 saved_count=$(query_host_status 127.0.0.1 "status['saved_count']")

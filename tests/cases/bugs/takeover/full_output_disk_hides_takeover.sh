@@ -9,11 +9,13 @@ row_count=150
 write_settings
 add_ssh_site a 9000 127.0.0.{2,3}
 member_seconds=0.1 write_table $row_count
+hold_rows 100
 mount -t tmpfs -o size=16m none disks/127.0.0.1/home || report_setup_error "cannot mount a tmpfs"
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_takeover_availability 127.0.0.1
 fill_disk() { while [ ! -e stop_filling ]; do cat /dev/zero >> disks/127.0.0.1/home/filler; sleep 0.02; done 2> /dev/null; }
 [ -n "${CONTROL:-}" ] || fill_disk &
+release_units
 is_finished() { has_exited $command_pid || has_host_status 127.0.0.3 "status['saved_count'] == $row_count"; }
 wait_until $hang_timeout is_finished
 wait_until 12 has_exited $command_pid

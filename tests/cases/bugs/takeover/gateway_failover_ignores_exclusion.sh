@@ -16,9 +16,12 @@ steer_job 127.0.0.1 exclude $excluded_host
 count_starts() { grep -c " $excluded_host\$" started; }
 count_results() { run_on_host 127.0.0.1 metacomm export "$output_directory" 2> /dev/null | grep -c " $excluded_host"; }
 sleep 5
-start_count=$(count_starts) result_count=$(count_results)
-sleep 2
-(($(count_starts) == start_count)) || report_setup_error "the excluded host has not become idle"
+is_host_idle() {
+  start_count=$(count_starts) result_count=$(count_results)
+  sleep 2
+  (($(count_starts) == start_count))
+}
+wait_until $hang_timeout is_host_idle || report_setup_error "the excluded host has not become idle"
 [ -n "${CONTROL:-}" ] || kill -KILL $(query_host_status 127.0.0.1 \
   "*[p['pid'] for p in status['processes'] if (p['role'], p['site'], p.get('index')) == ('gateway', 'b', 0)]") ||
   report_setup_error "site b has no gateway 0"

@@ -14,9 +14,12 @@ start_run 127.0.0.1 "${table_options[@]}"
 wait_for_host_status 127.0.0.1 "status['saved_count'] >= 60 and status['sites'][1]['queued_count'] > 20"
 steer_job 127.0.0.1 pause
 sleep 5
-start_count=$(wc -l < started)
-sleep 2
-(($(wc -l < started) == start_count)) || report_setup_error "the workers have not become idle"
+are_workers_idle() {
+  start_count=$(wc -l < started)
+  sleep 2
+  (($(wc -l < started) == start_count))
+}
+wait_until $hang_timeout are_workers_idle || report_setup_error "the workers have not become idle"
 [ -n "${CONTROL:-}" ] || kill -KILL $(query_host_status 127.0.0.1 \
   "*[p['pid'] for p in status['processes'] if (p['role'], p['site'], p.get('index')) == ('gateway', 'b', 0)]") ||
   report_setup_error "site b has no gateway 0"

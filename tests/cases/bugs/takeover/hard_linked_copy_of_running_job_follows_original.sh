@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 2 > table.csv
-metacomm run --quiet --output out --workers 1 --table table.csv -- sh -c 'test {x} = 1 || sleep 100; printf {x}' 2> run.log &
+metacomm run --quiet --output out --workers 1 --table table.csv -- sh -c 'test {x} = 1 || sleep 1000; printf {x}' 2> run.log &
 wait_for_saved_count out 1
 metacomm pause out > /dev/null || report_setup_error "pause failed"
 # A temporary file may vanish during the copy.

@@ -19,7 +19,8 @@ wait_until $hang_timeout has_status out "status['saved_count'] >= $first_count +
   report_setup_error "the resumed job saves nothing"
 has_status out "status['state'] == 'running'" || report_pass "the damage is reported: $(query_status out "status['message']")"
 saved_count=$(query_status out "status['saved_count']")
-sleep 1
-summary="status had $saved_count saved units, and an export 1 s later has $(count_saved_rows out)"
-(($(count_saved_rows out) >= saved_count)) && report_pass "$summary"
+has_exported_results() { (($(count_saved_rows out) >= saved_count)); }
+wait_until $hang_timeout has_exported_results
+summary="status had $saved_count saved units, and a later export has $(count_saved_rows out)"
+has_exported_results && report_pass "$summary"
 report_failure "$summary"

@@ -5,7 +5,7 @@
 # CONTROL=1 does not rename the original.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 run_model() {
   run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" \
@@ -26,6 +26,7 @@ run_model $original &
 run_pid=$!
 wait_for_origin_status $original "status['takeover']['is_available'] and status['state'] == 'running'"
 run_on_origin metacomm limit snapshot 10
+release_units
 wait $run_pid
 exit_status=$?
 saved_count=$(run_on_origin metacomm export $original | grep -c ,saved,)

@@ -5,7 +5,7 @@
 # CONTROL=1 makes the copy, but gives no command.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   -- "$work_directory/model" 300 1 60 &
@@ -13,6 +13,7 @@ run_pid=$!
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 20"
 cp -a "$origin_home/out" "$origin_home/copy"
 [ -n "${CONTROL:-}" ] || run_on_origin metacomm limit copy 10
+release_units
 wait $run_pid
 exit_status=$?
 saved_count=$(run_on_origin metacomm export out | grep -c ,saved,)

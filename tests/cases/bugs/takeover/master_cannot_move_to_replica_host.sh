@@ -5,7 +5,7 @@
 # CONTROL=1 moves the master to a host that is not in the list.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
-compile_scaled_model
+compile_held_model
 program=("$work_directory/model" 600 1 50)
 echo 'reissue_timeout = "3s"' > sites.toml
 add_ssh_site a 9000 127.0.0.{2..5}
@@ -13,6 +13,7 @@ start_run 127.0.0.1
 wait_for_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] > 100"
 steer_job 127.0.0.1 cancel
 wait_for_exit $hang_timeout || report_setup_error "run has not exited after cancel"
+release_units
 run_on_host 127.0.0.1 metacomm export "$output_directory" > saved.csv 2> /dev/null
 cp -a disks/127.0.0.1/home/out/job job
 

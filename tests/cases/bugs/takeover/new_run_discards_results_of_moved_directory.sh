@@ -6,7 +6,7 @@
 # CONTROL=1 runs the next experiment in ./second.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 # run_model DIRECTORY SCALE [OPTION...]
 run_model() {
@@ -22,6 +22,7 @@ has_no_processes() { [ -z "$(list_host_pids 127.0.0.2; list_host_pids 127.0.0.3)
 run_model out 1 &
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 5"
 kill_host 127.0.0.1
+release_units
 wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
 wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1

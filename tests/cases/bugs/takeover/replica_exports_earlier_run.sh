@@ -6,7 +6,7 @@
 # CONTROL=1 has no first run.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 output_directory=$work_directory/home/out
 run_model() {
@@ -20,11 +20,13 @@ if [ -z "${CONTROL:-}" ]; then
   run_model 1 &
   wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
   kill_host 127.0.0.1
+  release_units
   wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
   wait_until $hang_timeout has_no_processes || report_setup_error "the first run has not stopped"
   restore_host 127.0.0.1
   rm -rf "$origin_home/out"
 fi
+release_units
 run_model 7 || report_setup_error "the second run has exit status $?"
 wait_until $hang_timeout has_no_processes
 

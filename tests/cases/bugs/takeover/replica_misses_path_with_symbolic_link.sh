@@ -5,7 +5,7 @@
 # CONTROL=1 makes ~/data a directory.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 mkdir "$origin_home/disk1"
 if [ -n "${CONTROL:-}" ]; then mkdir "$origin_home/data"; else ln -s disk1 "$origin_home/data"; fi

@@ -4,6 +4,7 @@
 # Expected: the job has the 8 rounds of its standard input, or ends with a nonzero status.
 # CONTROL=1 does not kill the master. USES_RETRY=1 retries a unit instead.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/held_units.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
@@ -12,6 +13,7 @@ cat > model.c <<'C'
 static int round_count = 3;
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   usleep(250000);
+  while (unit_id >= 40 && access(HOLD_PATH, F_OK) == 0) usleep(10000);
   *(int*)result = unit_id;
   return 0;
 }
@@ -25,12 +27,14 @@ int main(void) {
   return mc_run_ensemble(&ensemble);
 }
 C
-compile_program model.c model
+compile_program model.c model "-DHOLD_PATH=\"$hold_path\""
+hold_units
 echo 8 > settings.txt
 timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model < settings.txt > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 18
 if [ -n "${USES_RETRY:-}" ]; then metacomm retry out --units 17 > /dev/null; elif [ -z "${CONTROL:-}" ]; then kill_master out; fi
+release_units
 wait $run_pid
 exit_status=$?
 summary="exit status $exit_status, with $(count_saved_rows out) of 128 units"

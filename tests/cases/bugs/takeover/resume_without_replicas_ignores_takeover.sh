@@ -5,7 +5,7 @@
 # CONTROL=1 gives --config.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 output_directory=$work_directory/home/out
 config_options=(--config "$work_directory/sites.toml")
@@ -21,6 +21,7 @@ has_no_processes() { [ -z "$(list_host_pids 127.0.0.2; list_host_pids 127.0.0.3)
 run_model "${config_options[@]}" &
 wait_for_origin_status "$output_directory" "status['takeover']['is_available'] and status['saved_count'] >= 20"
 kill_host 127.0.0.1
+release_units
 wait_until $hang_timeout has_replica_finished || report_setup_error "no replica has finished the job"
 wait_until $hang_timeout has_no_processes
 restore_host 127.0.0.1

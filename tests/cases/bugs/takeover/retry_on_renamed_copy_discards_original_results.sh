@@ -13,7 +13,7 @@ printf '%s\n' x 1 2 3 > table.csv
 run_table() {
   run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" "${@:3}" \
     --output "$work_directory/$1" --table "$work_directory/table.csv" -- \
-    sh -c "test {x} != 4 || sleep 100; printf %s \$(({x} * $2))"
+    sh -c "test {x} != 4 || sleep 1000; printf %s \$(({x} * $2))"
 }
 command_host=127.0.0.2
 [ -z "${CONTROL:-}" ] || command_host=127.0.0.4

@@ -5,7 +5,7 @@
 # CONTROL=1 adds --adopt.
 source "$(dirname "$0")/../../lib/hosts.sh"
 
-compile_scaled_model
+compile_held_model
 write_site ssh 127.0.0.{2,3}
 metacomm init --config sites.toml --job job > /dev/null || report_setup_error "metacomm init failed"
 start_command() {

@@ -5,22 +5,23 @@
 # CONTROL=1 leaves out the host's death.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
-compile_scaled_model
+compile_held_model
 write_ssh_site
 run_model() {
-  run_on_origin timeout -k 5 "$1" metacomm run --quiet --config "$work_directory/sites.toml" --output out \
-    -- "$work_directory/model" "${@:2}"
+  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+    -- "$work_directory/model" "$@"
 }
-run_model 35 60 1 100 &
+run_model 60 1 100 &
 run_pid=$!
 wait_for_origin_status out "status['takeover']['is_available'] and status['saved_count'] >= 10"
 [ -n "${CONTROL:-}" ] || kill_host 127.0.0.3
+release_units
 wait $run_pid || report_setup_error "the first run has exit status $?"
 mv "$origin_home/out" "$origin_home/archive"
 restore_host 127.0.0.3
 
 sed -i 's/"127.0.0.2"/"127.0.0.4"/' sites.toml
-run_model 20 10 2 10 2> run.log
+run_model 10 2 10 2> run.log
 exit_status=$?
 ((exit_status == 0)) && report_pass "the new experiment has run"
 report_failure "the new experiment has exit status $exit_status: $(head -n 2 run.log | tr '\n' ' ')"

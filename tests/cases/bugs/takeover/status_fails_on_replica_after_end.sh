@@ -5,16 +5,18 @@
 # CONTROL=1 asks before the end of the job.
 source "$(dirname "$0")/../../lib/hosts.sh"
 
-compile_scaled_model
+compile_held_model
 program=("$work_directory/model" 60 1 100)
 write_site ssh 127.0.0.{2,3}
 for job_index in $(seq 12); do
   output_directory=$work_directory/home/out_$job_index
+  hold_units
   start_run 127.0.0.1
   wait_for_takeover_availability 127.0.0.1
   ! is_control || for host in 127.0.0.{2,3}; do
     wait_until $hang_timeout has_host_status $host "status['state'] == 'running'" || report_failure "status fails on $host during the run"
   done
+  release_units
   wait_for_exit $hang_timeout
   [ $exit_status = 0 ] || report_setup_error "job $job_index has exit status $exit_status"
   wait_until $hang_timeout has_no_host_processes 127.0.0.{2,3}

@@ -15,9 +15,11 @@ cat > member.sh <<SCRIPT
 for path in $work_directory/data/*; do :; done
 read rain < \$path
 sleep 0.15
+$(format_hold_loop '${1%.*} -gt 300')
 awk "BEGIN { print \$1 * \$rain }"
 SCRIPT
 chmod +x member.sh
+hold_units
 program=("$work_directory/member.sh" '{x}')
 write_settings
 add_ssh_site a 9000 127.0.0.{2..4}
@@ -29,6 +31,7 @@ if [ "${CONTROL:-}" != 1 ]; then
 fi
 wait_for_host_status 127.0.0.1 "status['saved_count'] > 150"
 echo 20.0 > data/rain_2.txt
+release_units
 wait_for_exit $hang_timeout || report_setup_error "the job has not ended"
 run_on_host 127.0.0.1 metacomm export "$output_directory" 2> export.log | tr -d '"' > results.csv
 count_results() { awk -F, -v rain=$1 '$2 == "saved" && $4 == rain * $3' results.csv | wc -l; }
