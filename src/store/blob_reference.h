@@ -75,6 +75,9 @@ class BlobReader {
   virtual void ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                          const std::function<void(ByteView)>& consume) = 0;
   SharedBytes ReadBlob(const BlobReference& reference);
+  // Announces that these blobs are read next, so that they need no round trip each. An empty list frees
+  // the memory of the previous call.
+  virtual void PrefetchBlobs(std::span<const BlobReference> /*references*/) {}
 
  protected:
   // Implements ReadRange with `read_chunk`, which is called for consecutive chunks below `end_index`.

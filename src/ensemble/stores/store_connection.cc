@@ -11,6 +11,10 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kWriteRetryDelay = 200ms;
+constexpr uint64_t kMaxPrefetchedSize = 64 << 20;
+// A prefetch has at most this many bytes, and this many chunks, requested at a time.
+constexpr uint64_t kPrefetchWindowSize = kReadWindowChunkCount * kBlobChunkSize;
+constexpr size_t kMaxPrefetchRequestCount = 256;
 
 }  // namespace
 
@@ -61,6 +65,10 @@ SharedBytes StoreConnection::WaitForChunk(const BlobReference& reference, const 
 
 void StoreConnection::ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                                 const std::function<void(ByteView)>& consume) {
+  if (const auto blob = prefetched_blobs_.find(reference.id); blob != prefetched_blobs_.end()) {
+    return VisitChunkRange(reference.id, offset, size, consume,
+                           [&](uint64_t index, uint64_t) { return blob->second.at(index); });
+  }
   std::deque<std::shared_ptr<PendingChunk>> window;  // From the current chunk on.
   VisitChunkRange(reference.id, offset, size, consume, [&](uint64_t index, uint64_t end_index) {
     if (window.empty() && directory_) {
@@ -73,6 +81,47 @@ void StoreConnection::ReadRange(const BlobReference& reference, uint64_t offset,
     window.pop_front();
     return contents;
   });
+}
+
+void StoreConnection::PrefetchBlobs(std::span<const BlobReference> references) {
+  struct Request {
+    const BlobReference* reference = nullptr;
+    std::shared_ptr<PendingChunk> pending;
+    bool is_kept = false;
+  };
+  prefetched_blobs_.clear();
+  std::map<BlobId, std::vector<SharedBytes>> blobs;
+  std::deque<Request> window;
+  uint64_t window_size = 0, kept_size = 0;
+  const auto receive_chunk = [&] {
+    const Request& request = window.front();
+    const SharedBytes contents = WaitForChunk(*request.reference, *request.pending);
+    window_size -= contents.size();
+    // A slice would keep its whole receive buffer.
+    if (request.is_kept) blobs[request.reference->id].push_back(SharedBytes::Copy(contents.view()));
+    window.pop_front();
+  };
+  std::set<BlobId> requested_ids;
+  for (const BlobReference& reference : references) {
+    const BlobId& id = reference.id;
+    const bool is_local = reference.site == context_.site,
+               is_kept = id.size <= kMaxPrefetchedSize - kept_size;
+    // ReadRange has a window of its own for a large blob.
+    if (!is_kept && (is_local || id.size > kPrefetchWindowSize)) continue;
+    bool is_visible = false;
+    if (is_local && directory_) TryStorageOperation([&] { is_visible = directory_.value().HasOriginal(id); });
+    if (is_visible || !requested_ids.insert(id).second) continue;
+    if (is_kept) kept_size += id.size;
+    for (uint64_t index = 0; index < id.CountChunks(); ++index) {
+      while (window.size() >= kMaxPrefetchRequestCount ||
+             window_size + id.GetChunkSize(index) > kPrefetchWindowSize)
+        receive_chunk();
+      window.push_back({&reference, RequestChunk(reference, index), is_kept});
+      window_size += id.GetChunkSize(index);
+    }
+  }
+  while (!window.empty()) receive_chunk();
+  prefetched_blobs_ = std::move(blobs);
 }
 
 std::optional<WriteReply> StoreConnection::RequestWrite(const BlobId& id, const std::string& field_name,

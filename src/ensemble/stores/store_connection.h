@@ -27,6 +27,9 @@ class StoreConnection : public BlobReader {
 
   void ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                  const std::function<void(ByteView)>& consume) override;
+  // Keeps up to 64 MiB in memory, until the next call or execution. Further small blobs of other
+  // sites are copied to the gateway's store. Not for concurrent use with ReadRange.
+  void PrefetchBlobs(std::span<const BlobReference> references) override;
   // Returns when the blob is durable. Throws kDiskFull if the store has no room for a few seconds, or
   // kSystem.
   BlobReference WriteBlob(const BlobId& id, const std::string& field_name, const SharedBytes& contents);
@@ -35,7 +38,10 @@ class StoreConnection : public BlobReader {
     std::tie(id.unit_id, id.generation) = execution_;
     return WriteBlob(id, field_name, contents);
   }
-  void SetExecution(uint64_t unit_id, uint64_t generation) { execution_ = {unit_id, generation}; }
+  void SetExecution(uint64_t unit_id, uint64_t generation) {
+    execution_ = {unit_id, generation};
+    prefetched_blobs_.clear();
+  }
   // Reads throw from now on, and nothing is sent. Call it without the loop's mutex.
   void CancelReads();
 
@@ -58,6 +64,7 @@ class StoreConnection : public BlobReader {
   std::condition_variable answered_;
   bool is_cancelled_ = false;
   std::pair<uint64_t, uint64_t> execution_;
+  std::map<BlobId, std::vector<SharedBytes>> prefetched_blobs_;  // Their chunks.
 };
 
 }  // namespace metacomm

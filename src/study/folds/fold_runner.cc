@@ -83,6 +83,17 @@ TypePtr FoldStatistics(const FoldInput& input, const FoldStore& store, Bytes& ou
   return writer.Finish();
 }
 
+std::vector<BlobReference> ListInputBlobs(const FoldInput& input) {
+  std::vector<BlobReference> references;
+  for (const StoredMember& member : input.members) {
+    for (const StoredArray& array : member.arrays) references.push_back(array.reference);
+  }
+  for (const auto& segments : input.partials)
+    references.insert(references.end(), segments.begin(), segments.end());
+  references.insert(references.end(), input.floor.begin(), input.floor.end());
+  return references;
+}
+
 TypePtr ComputeFoldResult(const FoldInput& input, const FoldStore& store, Bytes& output) {
   BlobReader& reader = store.reader;
   if (input.kind == FoldPlan::Kind::kStatistics || input.kind == FoldPlan::Kind::kFloor)
@@ -104,7 +115,10 @@ ExecutionOutcome RunFold(ByteView serialized_input, const FoldStore& store, Byte
   const auto input = Deserialize<FoldInput>(SharedBytes::Copy(serialized_input));
   const size_t initial_size = output.size();
   try {
-    return {.result_type = ComputeFoldResult(input, store, output)};
+    if (input.kind != FoldPlan::Kind::kTransfer) store.reader.PrefetchBlobs(ListInputBlobs(input));
+    TypePtr type = ComputeFoldResult(input, store, output);
+    store.reader.PrefetchBlobs({});
+    return {.result_type = std::move(type)};
   } catch (const BlobUnavailable&) {
     throw;
   } catch (const Error& error) {

@@ -49,6 +49,19 @@ std::string GetOutputName(const std::string& path) {
                                                         : fs::path(path).filename().string();
 }
 
+std::vector<BlobReference> ListUpstreamBlobs(const StageInput& input) {
+  std::vector<BlobReference> references;
+  for (const std::vector<UpstreamValue>& values : input.values) {
+    for (const UpstreamValue& value : values) {
+      if (value.type_description.empty()) continue;
+      for (const StoredField& field :
+           ListStoredFields(*ParseType(value.type_description), value.packed_record))
+        references.push_back(field.reference);
+    }
+  }
+  return references;
+}
+
 }  // namespace
 
 StageRunner::StageRunner(StageDescription description, MemberRunner& runner)
@@ -137,6 +150,7 @@ void StageRunner::AddUpstreamFiles(const LinkedMemberInput& member, const std::v
       }
     }
   }
+  blobs.PrefetchBlobs({});
 }
 
 LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& blobs,
@@ -208,6 +222,8 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
                                         Bytes& output) {
   ExecutionOutcome outcome;
   try {
+    if (const auto references = ListUpstreamBlobs(input); references.size() > 1)
+      blobs.PrefetchBlobs(references);
     std::vector<UpstreamCopies> copies;
     LinkedMemberInput member = ExpandInput(input, blobs, copies);
     // The runner would take these errors for faults of its host.
