@@ -23,8 +23,8 @@ None of the rejected options below was built or measured. They were rejected for
 waits behind a cut, another member finds the file present and sends its reference, and the deletion then arrives. Preventing that takes reference counts with leases at each store. With the unit and the generation in the name,
 garbage stays garbage: a deletion is right at any later time, from any master. The cost is that equal fields are stored twice.
 
-**The master judges files that the stores report.** A gateway cannot tell a losing execution from a result that waits in a spool. Collecting only after the run's end, as the design review
-proposed, would let duplicates and retries fill a store that holds a third of the study. A timeout would delete late results. So a file without an outcome is kept for as long as that takes.
+**The master judges files that the stores report.** A gateway cannot tell a losing execution from a result that waits in a spool. Collecting only after the run's end, as first
+planned, would let duplicates and retries fill a store that holds a third of the study. A timeout would delete late results. So a file without an outcome is kept for as long as that takes.
 
 **One file for each blob, and not one for each worker.** A store that is smaller than the study has to free single blobs. The cost is an inode and three syncs for each field, which suits
 grids, and not a million fields of a few bytes.
@@ -34,7 +34,7 @@ grids, and not a million fields of a few bytes.
 **The worker stores the field, after the attempt.** So tables, studies, Python and C share one path, and the check of a context samples the whole result before that.
 
 **The check of a context fetches the reference's fields.** A sketch of 32 numbers in each result would need no transfer, but it takes a cell that is dry in one build for a difference of the whole water level. The full sample
-is up to 300 KB, too much for each result. Repeating the unit at a peer, as the review proposed, fails after a resume, when the reference's context is gone.
+is up to 300 KB, too much for each result. Repeating the unit at a peer, as first planned, fails after a resume, when the reference's context is gone.
 
 **Readers use ssh, also while the job runs.** A second path through the gateways would serve only running jobs. The cost is that a fetch does not share the gateways' rate control, and that a manual site is not reached.
 

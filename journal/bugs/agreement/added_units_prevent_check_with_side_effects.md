@@ -1,6 +1,6 @@
 # Added units prevent check with side effects
 
-Class: wrong answer. Found by: tester, revisions and the site check.
+Class: wrong answer. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/added_units_prevent_check_with_side_effects.sh`.
 
 ## Symptom

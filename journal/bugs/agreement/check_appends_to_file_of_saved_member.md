@@ -1,6 +1,6 @@
 # Check appends to file of saved member
 
-Class: damaged file. Found by: developer.
+Class: damaged file. Found by: work on the code.
 Test: `tests/cases/bugs/agreement/check_appends_to_file_of_saved_member.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Check extends file opened for update
 
-Class: damaged file. Found by: developer.
+Class: damaged file. Found by: work on the code.
 Test: `tests/cases/bugs/agreement/check_extends_file_opened_for_update.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Check fails units that had succeeded
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/check_fails_units_that_had_succeeded.sh`.
 
 ## Symptom

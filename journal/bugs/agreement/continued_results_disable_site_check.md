@@ -1,6 +1,6 @@
 # Continued results disable site check
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/continued_results_disable_site_check.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cut during check discards site results
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/cut_during_check_discards_site_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Date in binary output fails site
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/date_in_binary_output_fails_site.sh`.
 
 ## Symptom

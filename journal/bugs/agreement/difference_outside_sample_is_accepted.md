@@ -1,6 +1,6 @@
 # Difference outside sample is accepted
 
-Class: wrong answer. Found by: developer, agreement (K19).
+Class: wrong answer. Found by: work on the code (agreement (K19)).
 Test: `ValueSampleTest.EveryElementOfALargeFieldCounts`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Differing site is accepted as noise
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/agreement/differing_site_is_accepted_as_noise.sh`.
 
 ## Symptom

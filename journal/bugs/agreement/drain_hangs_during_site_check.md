@@ -1,6 +1,6 @@
 # Drain hangs during site check
 
-Class: crash or hang. Found by: tester, operator tools.
+Class: crash or hang. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/agreement/drain_hangs_during_site_check.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Equal host names refuse own build of added site
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/equal_host_names_refuse_own_build_of_added_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Excluded host runs agreement check
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/excluded_host_runs_agreement_check.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Faster site with side effects is not checked
 
-Class: wrong answer. Found by: tester, revisions and the site check.
+Class: wrong answer. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/faster_site_with_side_effects_is_not_checked.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Field ending in job is not compared
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/field_ending_in_job_is_not_compared.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Field named rss is not compared
 
-Class: wrong answer. Found by: tester, revisions and the site check.
+Class: wrong answer. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/field_named_rss_is_not_compared.sh`.
 
 ## Symptom

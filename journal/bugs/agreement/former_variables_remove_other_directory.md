@@ -1,6 +1,6 @@
 # Former variables remove other directory
 
-Class: lost data. Found by: tester, site checks.
+Class: lost data. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/former_variables_remove_other_directory.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Gateway restart during check skips last run
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/gateway_restart_during_check_skips_last_run.sh`.
 
 ## Symptom

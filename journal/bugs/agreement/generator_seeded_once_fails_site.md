@@ -1,6 +1,6 @@
 # Generator seeded once fails site
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/generator_seeded_once_fails_site.sh`.
 
 ## Symptom

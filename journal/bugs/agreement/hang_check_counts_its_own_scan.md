@@ -1,6 +1,6 @@
 # Hang check counts its own scan
 
-Class: crash or hang. Found by: developer, sites.
+Class: crash or hang. Found by: work on the code (sites).
 Test: `WorkerNodeTest.ProcessorTimeExcludesItsOwnMeasurement`.
 
 ## Symptom

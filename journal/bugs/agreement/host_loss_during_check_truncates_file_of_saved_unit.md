@@ -1,6 +1,6 @@
 # Host loss during check truncates file of saved unit
 
-Class: lost data. Found by: tester, core and histories.
+Class: lost data. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/host_loss_during_check_truncates_file_of_saved_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Host without model disables site check
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/agreement/host_without_model_disables_site_check.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Interrupted check replaces saved results
 
-Class: lost data. Found by: tester, known bugs.
+Class: lost data. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/interrupted_check_replaces_saved_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Interrupted resume keeps differing results
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_changed_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Job id refuses unobserved resume
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/job_id_refuses_unobserved_resume.sh`.
 
 ## Symptom

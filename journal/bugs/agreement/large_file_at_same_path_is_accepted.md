@@ -1,6 +1,6 @@
 # Large file at same path is accepted
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/agreement/large_file_at_same_path_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Large file with equal time is accepted
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/agreement/large_file_with_equal_time_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Log stores short password
 
-Class: security. Found by: tester, site checks.
+Class: security. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/log_stores_short_password.sh`.
 
 ## Symptom

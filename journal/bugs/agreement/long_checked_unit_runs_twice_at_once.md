@@ -1,6 +1,6 @@
 # Long checked unit runs twice at once
 
-Class: wrong answer. Found by: tester, revisions and the site check.
+Class: wrong answer. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/long_checked_unit_runs_twice_at_once.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Long units disable site check
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/long_units_disable_site_check.sh`.
 
 ## Symptom

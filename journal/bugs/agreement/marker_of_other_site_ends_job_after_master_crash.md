@@ -1,6 +1,6 @@
 # Marker of other site ends job after master crash
 
-Class: crash or hang. Found by: tester, site checks.
+Class: crash or hang. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/marker_of_other_site_ends_job_after_master_crash.sh`.
 
 ## Symptom

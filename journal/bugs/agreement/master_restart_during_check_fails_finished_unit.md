@@ -1,6 +1,6 @@
 # Master restart during check fails finished unit
 
-Class: lost data. Found by: tester, site checks and histories.
+Class: lost data. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/master_restart_during_check_fails_finished_unit.sh`.
 
 ## Symptom

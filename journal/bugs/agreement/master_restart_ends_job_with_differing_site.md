@@ -1,6 +1,6 @@
 # Master restart ends job with differing site
 
-Class: other. Found by: tester, client histories.
+Class: other. Found by: a trial (client histories).
 Test: `tests/cases/bugs/agreement/master_restart_ends_job_with_differing_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Master restart runs checked unit twice at once
 
-Class: wrong answer. Found by: tester, revisions and the site check.
+Class: wrong answer. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/master_restart_runs_checked_unit_twice_at_once.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf coordinate hides difference of small result
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/netcdf_coordinate_hides_difference_of_small_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf diagnostic fails correct site
 
-Class: other. Found by: tester, site checks.
+Class: other. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/netcdf_diagnostic_fails_correct_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf diagnostic fails site with integer parameters
 
-Class: other. Found by: tester, last repairs.
+Class: other. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/agreement/netcdf_diagnostic_fails_site_with_integer_parameters.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf file hides truncated text output
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/netcdf_file_hides_truncated_text_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf file named balance is not compared
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/netcdf_file_named_balance_is_not_compared.sh`.
 
 ## Symptom

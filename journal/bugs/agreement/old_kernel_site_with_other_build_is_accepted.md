@@ -1,6 +1,6 @@
 # Old kernel site with other build is accepted
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/old_kernel_site_with_other_build_is_accepted.sh`.
 
 ## Symptom

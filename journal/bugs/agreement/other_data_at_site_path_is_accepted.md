@@ -1,6 +1,6 @@
 # Other data at site path is accepted
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/other_data_at_site_path_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Outage during check hangs job
 
-Class: crash or hang. Found by: tester, revisions and the site check.
+Class: crash or hang. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/outage_during_check_hangs_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Outage of checked site fails it
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/outage_of_checked_site_fails_it.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Outage of peer fails agreeing site
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/outage_of_peer_fails_agreeing_site.sh`.
 
 ## Symptom

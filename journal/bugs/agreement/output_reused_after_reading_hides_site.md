@@ -1,6 +1,6 @@
 # Output reused after reading hides site
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/output_reused_after_reading_hides_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Overflowing no-data value hides differing site
 
-Class: wrong answer. Found by: tester, takeover histories.
+Class: wrong answer. Found by: a trial (takeover histories).
 Test: `tests/cases/bugs/agreement/overflowing_no_data_value_hides_differing_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Overflowing random field is refused
 
-Class: other. Found by: tester, takeover histories.
+Class: other. Found by: a trial (takeover histories).
 Test: `tests/cases/bugs/agreement/overflowing_random_field_is_refused.sh`.
 
 ## Symptom

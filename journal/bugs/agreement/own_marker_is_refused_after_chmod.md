@@ -1,6 +1,6 @@
 # Own marker is refused after chmod
 
-Class: other. Found by: tester, site checks.
+Class: other. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/own_marker_is_refused_after_chmod.sh`.
 
 ## Symptom

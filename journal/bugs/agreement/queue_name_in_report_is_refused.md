@@ -1,6 +1,6 @@
 # Queue name in report is refused
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/queue_name_in_report_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Random outcome of long unit fails site
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/random_outcome_of_long_unit_fails_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume accepts results of failed site
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/resume_accepts_results_of_failed_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume check removes other files
 
-Class: lost data. Found by: developer, review.
+Class: lost data. Found by: work on the code (review).
 Test: `tests/cases/bugs/agreement/resume_check_removes_other_files.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume during check discards spooled results
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/resume_during_check_discards_spooled_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume during check fails finished unit
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/agreement/resume_during_check_fails_finished_unit.sh`.
 
 ## Symptom

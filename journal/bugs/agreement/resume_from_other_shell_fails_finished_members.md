@@ -1,6 +1,6 @@
 # Resume from other shell fails finished members
 
-Class: lost data. Found by: tester, site checks.
+Class: lost data. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/resume_from_other_shell_fails_finished_members.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume with corrected variable hangs
 
-Class: crash or hang. Found by: tester, site checks.
+Class: crash or hang. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/resume_with_corrected_variable_hangs.sh`.
 
 ## Symptom

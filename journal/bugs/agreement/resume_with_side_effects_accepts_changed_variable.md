@@ -1,6 +1,6 @@
 # Resume with side effects accepts changed variable
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_changed_variable.sh`.
 
 ## Symptom

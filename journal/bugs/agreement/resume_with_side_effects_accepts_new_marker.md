@@ -1,6 +1,6 @@
 # Resume with side effects accepts new marker
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_new_marker.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reused output hides differing site
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/reused_output_hides_differing_site.sh`.
 
 ## Symptom

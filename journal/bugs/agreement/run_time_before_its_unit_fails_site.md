@@ -1,6 +1,6 @@
 # Run time before its unit fails site
 
-Class: other. Found by: developer, agreement.
+Class: other. Found by: work on the code (agreement).
 Test: `ValueSampleTest.BuildsHostsAndTimesAreNoDifference`.
 
 ## Symptom

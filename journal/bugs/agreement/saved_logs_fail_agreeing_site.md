@@ -1,6 +1,6 @@
 # Saved logs fail agreeing site
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/saved_logs_fail_agreeing_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Saved warning fails agreeing site
 
-Class: other. Found by: tester, revisions and the site check.
+Class: other. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/saved_warning_fails_agreeing_site.sh`.
 
 ## Symptom

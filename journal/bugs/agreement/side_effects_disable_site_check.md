@@ -1,6 +1,6 @@
 # Side effects disable site check
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/side_effects_disable_site_check.sh`.
 
 ## Symptom

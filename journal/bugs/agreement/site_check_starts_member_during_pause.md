@@ -1,6 +1,6 @@
 # Site check starts member during pause
 
-Class: other. Found by: tester, client histories.
+Class: other. Found by: a trial (client histories).
 Test: `tests/cases/bugs/agreement/site_check_starts_member_during_pause.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site lost before check is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_lost_before_check_is_accepted.sh`.
 
 ## Symptom
@@ -21,7 +21,7 @@ the check, and gives only a warning.
 
 At the end of a round, the master asks the site's relay every second whether the context has a worker. After 5 s without
 one, a checked worker reproduces one of the context's saved results instead. This also ends the wait of eight unit times
-for a lost host (W12, N16). Units with side effects remain open: see
+for a lost host. Units with side effects remain open: see
 site_with_side_effects_lost_before_check_is_accepted.md.
 
 ## Cost

@@ -1,6 +1,6 @@
 # Site path in binary output is refused
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/site_path_in_binary_output_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site that changes a word is accepted
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/site_that_changes_a_word_is_accepted.sh`.
 
 ## Symptom

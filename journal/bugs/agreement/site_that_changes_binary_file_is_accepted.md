@@ -1,6 +1,6 @@
 # Site that changes binary file is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_that_changes_binary_file_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site that changes netcdf file is accepted
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/agreement/site_that_changes_netcdf_file_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site that changes noisy field is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_that_changes_noisy_field_is_accepted.sh`.
 
 ## Symptom

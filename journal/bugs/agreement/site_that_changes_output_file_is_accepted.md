@@ -1,6 +1,6 @@
 # Site that changes output file is accepted
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/agreement/site_that_changes_output_file_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site that changes small netcdf variable is accepted
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/agreement/site_that_changes_small_netcdf_variable_is_accepted.sh`.
 
 ## Symptom

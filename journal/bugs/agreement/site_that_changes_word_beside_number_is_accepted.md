@@ -1,6 +1,6 @@
 # Site that changes word beside number is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_that_changes_word_beside_number_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Site that differs in later units is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_that_differs_in_later_units_is_accepted.sh`.
 
 ## Symptom

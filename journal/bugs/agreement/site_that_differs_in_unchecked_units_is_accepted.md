@@ -1,6 +1,6 @@
 # Site that differs in unchecked units is accepted
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/agreement/site_that_differs_in_unchecked_units_is_accepted.sh`.
 
 ## Symptom

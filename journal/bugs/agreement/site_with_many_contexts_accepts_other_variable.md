@@ -1,6 +1,6 @@
 # Site with many contexts accepts other variable
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/agreement/site_with_many_contexts_accepts_other_variable.sh`.
 
 ## Symptom

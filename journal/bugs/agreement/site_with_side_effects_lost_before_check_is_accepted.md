@@ -1,6 +1,6 @@
 # Site with side effects lost before check is accepted
 
-Class: wrong answer. Found by: developer, agreement.
+Class: wrong answer. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/agreement/site_with_side_effects_lost_before_check_is_accepted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Skipping wrapper is refused at two sites
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/skipping_wrapper_is_refused_at_two_sites.sh`.
 
 ## Symptom

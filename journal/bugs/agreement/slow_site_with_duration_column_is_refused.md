@@ -1,6 +1,6 @@
 # Slow site with duration column is refused
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/agreement/slow_site_with_duration_column_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved resume overwrites file of saved unit
 
-Class: lost data. Found by: tester, revisions and the site check.
+Class: lost data. Found by: a trial (revisions and the site check).
 Test: `tests/cases/bugs/agreement/unobserved_resume_overwrites_file_of_saved_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Varying integer hides differing site
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/agreement/varying_integer_hides_differing_site.sh`.
 
 ## Symptom

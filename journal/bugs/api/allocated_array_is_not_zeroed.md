@@ -1,6 +1,6 @@
 # Allocated array is not zeroed
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/allocated_array_is_not_zeroed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Byte field crosses abis unrefused
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/api/byte_field_crosses_abis_unrefused.sh`.
 
 ## Symptom

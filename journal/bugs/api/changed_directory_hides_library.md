@@ -1,6 +1,6 @@
 # Changed directory hides library
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/changed_directory_hides_library.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Closed terminal truncates standard input
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/api/closed_terminal_truncates_standard_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cpp handler skips refused results
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/api/cpp_handler_skips_refused_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Discard forgets hashes of saved units
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/test_input_hashes.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Floating point traps kill master
 
-Class: crash or hang. Found by: tester, core.
+Class: crash or hang. Found by: a trial (core).
 Test: `tests/cases/bugs/api/floating_point_traps_kill_master.sh`.
 
 ## Symptom

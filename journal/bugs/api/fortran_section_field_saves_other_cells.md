@@ -1,6 +1,6 @@
 # Fortran section field saves other cells
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/fortran_section_field_saves_other_cells.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Full disk fails linked unit
 
-Class: other. Found by: tester, core.
+Class: other. Found by: a trial (core).
 Test: `tests/cases/bugs/api/full_disk_fails_linked_unit.sh`.
 
 ## Symptom

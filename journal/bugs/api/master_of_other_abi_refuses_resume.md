@@ -1,6 +1,6 @@
 # Master of other abi refuses resume
 
-Class: other. Found by: tester, core.
+Class: other. Found by: a trial (core).
 Test: `tests/cases/bugs/api/master_of_other_abi_refuses_resume.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recover discards intact added units
 
-Class: lost data. Found by: tester, core.
+Class: lost data. Found by: a trial (core).
 Test: `tests/cases/bugs/api/recover_discards_intact_added_units.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refusal names value of other unit
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/refusal_names_value_of_other_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Second ensemble gets first results
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/second_ensemble_gets_first_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Surviving worker keeps old shared input
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/api/surviving_worker_keeps_old_shared_input.sh`.
 
 ## Symptom

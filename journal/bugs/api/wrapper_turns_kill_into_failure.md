@@ -1,6 +1,6 @@
 # Wrapper turns kill into failure
 
-Class: other. Found by: tester, core.
+Class: other. Found by: a trial (core).
 Test: `tests/cases/bugs/api/wrapper_turns_kill_into_failure.sh`.
 
 ## Symptom

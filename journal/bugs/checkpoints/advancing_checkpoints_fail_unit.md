@@ -1,6 +1,6 @@
 # Advancing checkpoints fail unit
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/advancing_checkpoints_fail_unit.sh`.
 
 ## Symptom

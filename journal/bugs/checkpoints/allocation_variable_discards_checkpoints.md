@@ -1,6 +1,6 @@
 # Allocation variable discards checkpoints
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/checkpoints/allocation_variable_discards_checkpoints.sh`.
 
 ## Symptom

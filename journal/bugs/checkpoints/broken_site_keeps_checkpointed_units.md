@@ -1,6 +1,6 @@
 # Broken site keeps checkpointed units
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/checkpoints/broken_site_keeps_checkpointed_units.sh`.
 
 ## Symptom

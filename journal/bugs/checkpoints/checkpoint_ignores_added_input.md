@@ -1,6 +1,6 @@
 # Checkpoint ignores added input
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_ignores_added_input.sh`.
 
 ## Symptom

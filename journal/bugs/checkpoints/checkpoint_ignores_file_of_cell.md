@@ -1,6 +1,6 @@
 # Checkpoint ignores file of cell
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_ignores_file_of_cell.sh`.
 
 ## Symptom

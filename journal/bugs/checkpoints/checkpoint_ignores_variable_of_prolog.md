@@ -1,6 +1,6 @@
 # Checkpoint ignores variable of prolog
 
-Class: wrong answer. Found by: developer, sites (K25).
+Class: wrong answer. Found by: work on the code (sites (K25)).
 Test: `tests/cases/bugs/checkpoints/checkpoint_ignores_variable_of_prolog.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint keeps failed write
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_keeps_failed_write.sh`.
 
 ## Symptom

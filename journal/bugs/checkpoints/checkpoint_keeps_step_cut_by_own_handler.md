@@ -1,6 +1,6 @@
 # Checkpoint keeps step cut by own handler
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/checkpoints/checkpoint_keeps_step_cut_by_own_handler.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint keeps terminated step
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_keeps_terminated_step.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint lacks row of growing file
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/checkpoints/checkpoint_lacks_row_of_growing_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint mixes files after long pause
 
-Class: wrong answer. Found by: developer, sites.
+Class: wrong answer. Found by: work on the code (sites).
 Test: `tests/cases/bugs/checkpoints/checkpoint_mixes_files_after_long_pause.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint mixes first file written in two steps
 
-Class: wrong answer. Found by: tester, member files.
+Class: wrong answer. Found by: a trial (member files).
 Test: `tests/cases/bugs/checkpoints/checkpoint_mixes_first_file_written_in_two_steps.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint mixes restart file that gains a digit
 
-Class: wrong answer. Found by: tester, checkpoints, as the control of unchanged_restart_file_confirms_mixed_checkpoint.
+Class: wrong answer. Found by: a trial (checkpoints, as the control of unchanged_restart_file_confirms_mixed_checkpoint).
 Test: `tests/cases/bugs/checkpoints/checkpoint_mixes_restart_file_that_gains_a_digit.sh`.
 
 ## Symptom

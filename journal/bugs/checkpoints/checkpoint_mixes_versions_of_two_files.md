@@ -1,6 +1,6 @@
 # Checkpoint mixes versions of two files
 
-Class: wrong answer. Found by: developer, sites.
+Class: wrong answer. Found by: work on the code (sites).
 Test: `tests/cases/bugs/checkpoints/checkpoint_mixes_versions_of_two_files.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint replaces link by directory
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_replaces_link_by_directory.sh`.
 
 ## Symptom

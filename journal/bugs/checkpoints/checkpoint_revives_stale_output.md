@@ -1,6 +1,6 @@
 # Checkpoint revives stale output
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_revives_stale_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint signal kills wrapper
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/checkpoint_signal_kills_wrapper.sh`.
 
 ## Symptom

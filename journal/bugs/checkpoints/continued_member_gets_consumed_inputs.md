@@ -1,6 +1,6 @@
 # Continued member gets consumed inputs
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/continued_member_gets_consumed_inputs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Final output refutes correct checkpoint
 
-Class: other. Found by: tester, checkpoints.
+Class: other. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/final_output_refutes_correct_checkpoint.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # First checkpoint lacks second file
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/checkpoints/first_checkpoint_lacks_second_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Fortran checkpoint keeps first column
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/checkpoints/fortran_checkpoint_keeps_first_column.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Fortran checkpoint keeps first element
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/checkpoints/fortran_checkpoint_keeps_first_element.sh`.
 
 ## Symptom

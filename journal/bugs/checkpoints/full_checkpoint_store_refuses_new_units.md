@@ -1,6 +1,6 @@
 # Full checkpoint store refuses new units
 
-Class: other. Found by: reviewer, known bugs.
+Class: other. Found by: a review (known bugs).
 Test: `test_status_says_that_checkpoints_exceed_their_space`, `CheckpointIndexTest`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Initial file alone stops checkpoints
 
-Class: other, worse than release 0.3.0. Found by: developer, sites.
+Class: other, worse than release 0.3.0. Found by: work on the code (sites).
 Test: `tests/cases/bugs/checkpoints/initial_file_alone_stops_checkpoints.sh`.
 
 ## Symptom

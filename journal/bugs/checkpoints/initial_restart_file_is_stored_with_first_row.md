@@ -1,6 +1,6 @@
 # Initial restart file is stored with first row
 
-Class: wrong answer. Found by: tester, checkpoints.
+Class: wrong answer. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/initial_restart_file_is_stored_with_first_row.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Initial restart file stops checkpoints
 
-Class: lost data. Found by: tester, member files.
+Class: lost data. Found by: a trial (member files).
 Test: `tests/cases/bugs/checkpoints/initial_restart_file_stops_checkpoints.sh`.
 
 ## Symptom

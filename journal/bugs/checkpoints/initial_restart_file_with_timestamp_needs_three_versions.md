@@ -1,6 +1,6 @@
 # Initial restart file with timestamp needs three versions
 
-Class: other. Found by: tester, checkpoints.
+Class: other. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/initial_restart_file_with_timestamp_needs_three_versions.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Late gateway loses checkpoints
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/late_gateway_loses_checkpoints.sh`.
 
 ## Symptom

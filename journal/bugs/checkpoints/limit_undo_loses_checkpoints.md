@@ -1,6 +1,6 @@
 # Limit undo loses checkpoints
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/limit_undo_loses_checkpoints.sh`.
 
 ## Symptom

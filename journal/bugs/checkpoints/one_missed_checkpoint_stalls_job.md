@@ -1,6 +1,6 @@
 # One missed checkpoint stalls job
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/one_missed_checkpoint_stalls_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume during check discards checkpoints
 
-Class: lost data. Found by: tester, core and histories.
+Class: lost data. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/checkpoints/resume_during_check_discards_checkpoints.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume moves checkpointed units
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/resume_moves_checkpointed_units.sh`.
 
 ## Symptom

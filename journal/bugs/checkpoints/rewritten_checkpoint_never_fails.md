@@ -1,6 +1,6 @@
 # Rewritten checkpoint never fails
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/rewritten_checkpoint_never_fails.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Signaled checkpoint dropped after status 138
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/checkpoints/signaled_checkpoint_dropped_after_status_138.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slow start needs three restart files
 
-Class: other. Found by: tester, checkpoints.
+Class: other. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/slow_start_needs_three_restart_files.sh`.
 
 ## Symptom

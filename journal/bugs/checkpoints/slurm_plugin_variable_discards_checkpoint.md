@@ -1,6 +1,6 @@
 # Slurm plugin variable discards checkpoint
 
-Class: other. Found by: developer, sites.
+Class: other. Found by: work on the code (sites).
 Test: `EnvironmentTest.VariablesOfTheSessionAreOmitted`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Stages get no checkpoint
 
-Class: lost data. Found by: tester, member files.
+Class: lost data. Found by: a trial (member files).
 Test: `tests/cases/bugs/checkpoints/stages_get_no_checkpoint.sh`.
 
 ## Symptom

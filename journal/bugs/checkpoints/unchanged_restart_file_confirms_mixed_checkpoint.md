@@ -1,6 +1,6 @@
 # Unchanged restart file confirms mixed checkpoint
 
-Class: wrong answer. Found by: tester, checkpoints.
+Class: wrong answer. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/unchanged_restart_file_confirms_mixed_checkpoint.sh`.
 
 ## Symptom

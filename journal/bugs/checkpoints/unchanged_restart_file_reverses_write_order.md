@@ -1,6 +1,6 @@
 # Unchanged restart file reverses write order
 
-Class: wrong answer. Found by: tester, checkpoints.
+Class: wrong answer. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/checkpoints/unchanged_restart_file_reverses_write_order.sh`.
 
 ## Symptom

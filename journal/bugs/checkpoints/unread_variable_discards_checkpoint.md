@@ -1,6 +1,6 @@
 # Unread variable discards checkpoint
 
-Class: other. Found by: developer, sites.
+Class: other. Found by: work on the code (sites).
 Test: `tests/cases/bugs/checkpoints/unread_variable_discards_checkpoint.sh`.
 
 ## Symptom

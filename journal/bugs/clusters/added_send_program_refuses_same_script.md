@@ -1,6 +1,6 @@
 # Added send program refuses same script
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/added_send_program_refuses_same_script.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cancel during preparation is lost
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/cancel_during_preparation_is_lost.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Container worker deletes live directories
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/container_worker_deletes_live_directories.sh`.
 
 ## Symptom

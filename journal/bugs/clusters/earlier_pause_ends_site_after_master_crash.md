@@ -1,6 +1,6 @@
 # Earlier pause ends site after master crash
 
-Class: other. Found by: tester, checkpoints.
+Class: other. Found by: a trial (checkpoints).
 Test: `tests/cases/bugs/clusters/earlier_pause_ends_site_after_master_crash.sh`.
 
 ## Symptom

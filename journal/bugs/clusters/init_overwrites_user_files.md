@@ -1,6 +1,6 @@
 # Init overwrites user files
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/init_overwrites_user_files.sh`.
 
 ## Symptom

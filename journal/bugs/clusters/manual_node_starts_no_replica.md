@@ -1,6 +1,6 @@
 # Manual node starts no replica
 
-Class: crash or hang. Found by: tester, result log and takeover.
+Class: crash or hang. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/clusters/manual_node_starts_no_replica.sh`.
 
 ## Symptom

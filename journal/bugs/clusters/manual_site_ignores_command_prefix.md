@@ -1,6 +1,6 @@
 # Manual site ignores command prefix
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/manual_site_ignores_command_prefix.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Manual site ignores unit timeout option
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/manual_site_ignores_unit_timeout_option.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Manual site program replaces table worker
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/manual_site_program_replaces_table_worker.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Old release at site is reported as ssh failure
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/old_release_at_site_is_reported_as_ssh_failure.sh`.
 
 ## Symptom

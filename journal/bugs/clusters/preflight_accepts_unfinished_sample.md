@@ -1,6 +1,6 @@
 # Preflight accepts unfinished sample
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/preflight_accepts_unfinished_sample.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Preflight ignores failed sample
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/preflight_ignores_failed_sample.sh`.
 
 ## Symptom

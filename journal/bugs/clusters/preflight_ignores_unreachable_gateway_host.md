@@ -1,6 +1,6 @@
 # Preflight ignores unreachable gateway host
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/preflight_ignores_unreachable_gateway_host.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Preflight needs shared temporary directory
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/preflight_needs_shared_temporary_directory.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Preflight projection ignores auto workers
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/preflight_projection_ignores_auto_workers.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Preflight short trial hides unreachable host
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/preflight_short_trial_hides_unreachable_host.sh`.
 
 ## Symptom

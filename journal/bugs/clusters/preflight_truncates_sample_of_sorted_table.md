@@ -1,6 +1,6 @@
 # Preflight truncates sample of sorted table
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/preflight_truncates_sample_of_sorted_table.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Raised slurm nodes add nothing
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/raised_slurm_nodes_add_nothing.sh`.
 
 ## Symptom

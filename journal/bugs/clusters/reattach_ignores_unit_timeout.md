@@ -1,6 +1,6 @@
 # Reattach ignores unit timeout
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/reattach_ignores_unit_timeout.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Run changes ports of job directory
 
-Class: crash or hang. Found by: tester, operator tools.
+Class: crash or hang. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/run_changes_ports_of_job_directory.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Send program copies argument file
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/send_program_copies_argument_file.sh`.
 
 ## Symptom

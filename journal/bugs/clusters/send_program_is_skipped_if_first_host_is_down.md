@@ -1,6 +1,6 @@
 # Send program is skipped if first host is down
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/send_program_is_skipped_if_first_host_is_down.sh`.
 
 ## Symptom

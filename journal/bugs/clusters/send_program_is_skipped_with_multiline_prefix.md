@@ -1,6 +1,6 @@
 # Send program is skipped with multiline prefix
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/send_program_is_skipped_with_multiline_prefix.sh`.
 
 ## Symptom

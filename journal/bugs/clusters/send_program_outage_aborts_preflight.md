@@ -1,6 +1,6 @@
 # Send program outage aborts preflight
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/send_program_outage_aborts_preflight.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Send program refuses absolute interpreter
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/send_program_refuses_absolute_interpreter.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Send program sends interpreter
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/send_program_sends_interpreter.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Send program skips script without slash
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/clusters/send_program_skips_script_without_slash.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm added workers request one node
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_added_workers_request_one_node.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm auto workers exceed cpus per task
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_auto_workers_exceed_cpus_per_task.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm auto workers ignore enclosing job
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_auto_workers_ignore_enclosing_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm controller restart leaks allocation
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_controller_restart_leaks_allocation.sh`.
 
 ## Symptom

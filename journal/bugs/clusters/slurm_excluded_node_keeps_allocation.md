@@ -1,6 +1,6 @@
 # Slurm excluded node keeps allocation
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_excluded_node_keeps_allocation.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm export option breaks tasks
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_export_option_breaks_tasks.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm failed node keeps allocation busy
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_failed_node_keeps_allocation_busy.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm killed step task saves partial output
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_killed_step_task_saves_partial_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm long time limit runs nothing
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_long_time_limit_runs_nothing.sh`.
 
 ## Symptom

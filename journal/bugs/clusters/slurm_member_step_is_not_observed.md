@@ -1,6 +1,6 @@
 # Slurm member step is not observed
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_member_step_is_not_observed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm site ignores metacomm path
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_site_ignores_metacomm_path.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm squeue variable hides job
 
-Class: other. Found by: tester, launchers.
+Class: other. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_squeue_variable_hides_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm step limit stalls job
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_step_limit_stalls_job.sh`.
 
 ## Symptom

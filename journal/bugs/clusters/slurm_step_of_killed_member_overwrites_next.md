@@ -1,6 +1,6 @@
 # Slurm step of killed member overwrites next
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_step_of_killed_member_overwrites_next.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slurm submit host failure at grant leaks allocation
 
-Class: other. Found by: developer, Slurm (K65).
+Class: other. Found by: work on the code (Slurm (K65)).
 Test: `tests/cases/bugs/clusters/slurm_submit_host_failure_at_grant_leaks_allocation.sh`.
 
 ## Symptom

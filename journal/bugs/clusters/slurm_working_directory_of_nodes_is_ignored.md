@@ -1,6 +1,6 @@
 # Slurm working directory of nodes is ignored
 
-Class: wrong answer. Found by: tester, launchers.
+Class: wrong answer. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/slurm_working_directory_of_nodes_is_ignored.sh`.
 
 ## Symptom

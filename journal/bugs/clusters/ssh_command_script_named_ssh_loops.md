@@ -1,6 +1,6 @@
 # Ssh command script named ssh loops
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/ssh_command_script_named_ssh_loops.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Ssh shared connection prevents agent restart
 
-Class: crash or hang. Found by: tester, launchers.
+Class: crash or hang. Found by: a trial (launchers).
 Test: `tests/cases/bugs/clusters/ssh_shared_connection_prevents_agent_restart.sh`.
 
 ## Symptom

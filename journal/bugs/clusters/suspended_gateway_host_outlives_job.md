@@ -1,6 +1,6 @@
 # Suspended gateway host outlives job
 
-Class: crash or hang. Found by: tester, known bugs (K44).
+Class: crash or hang. Found by: a trial (known bugs (K44)).
 Test: `tests/cases/bugs/clusters/suspended_gateway_host_outlives_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Suspended site outlives job
 
-Class: other. Found by: developer, sites.
+Class: other. Found by: work on the code (sites).
 Test: `tests/cases/bugs/clusters/suspended_site_outlives_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Accepted change drops pending rewrite
 
-Class: lost data. Found by: tester, replicas.
+Class: lost data. Found by: a trial (replicas).
 Test: `tests/cases/bugs/faults/accepted_change_drops_pending_rewrite.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Accounting test races with copy
 
-Class: other. Found by: developer, CI.
+Class: other. Found by: work on the code (CI).
 Test: `test_results_and_status_account_for_the_workers_time`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Appended file is emptied by stale execution
 
-Class: lost data. Found by: reviewer.
+Class: lost data. Found by: a review.
 Test: `tests/cases/bugs/faults/appended_file_is_emptied_by_stale_execution.sh`.
 
 ## Symptom

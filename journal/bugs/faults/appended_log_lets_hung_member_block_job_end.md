@@ -1,6 +1,6 @@
 # Appended log lets hung member block job end
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/appended_log_lets_hung_member_block_job_end.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Brief quota after ample space truncates result
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/faults/brief_quota_after_ample_space_truncates_result.sh`.
 
 ## Symptom

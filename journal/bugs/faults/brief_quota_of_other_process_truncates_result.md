@@ -1,6 +1,6 @@
 # Brief quota of other process truncates result
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/faults/brief_quota_of_other_process_truncates_result.sh`.
 
 ## Symptom

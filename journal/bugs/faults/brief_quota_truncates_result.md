@@ -1,6 +1,6 @@
 # Brief quota truncates result
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/faults/brief_quota_truncates_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cancelled second execution truncates file
 
-Class: lost data. Found by: developer, sites.
+Class: lost data. Found by: work on the code (sites).
 Test: `tests/cases/bugs/faults/cancelled_second_execution_truncates_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copies of long unit starve retried units
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/faults/copies_of_long_unit_starve_retried_units.sh`.
 
 ## Symptom

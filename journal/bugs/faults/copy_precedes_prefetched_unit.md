@@ -1,6 +1,6 @@
 # Copy precedes prefetched unit
 
-Class: other. Found by: developer, older cases.
+Class: other. Found by: work on the code (older cases).
 Test: `PredictionTest.NoCopyStartsBeforeARecalledUnit`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Crash after return never fails
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/faults/crash_after_return_never_fails.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Crashes repeat short valid unit
 
-Class: other. Found by: developer, sites.
+Class: other. Found by: work on the code (sites).
 Test: `FailureTest.ShortUnitIsNotRepeatedForEachCrashOfAnother`, and the simulator's seed 3053278.
 
 ## Symptom
 
-K70, N11. Among units of 1 ms of which every fifth crashes, a valid one ran 33 times before it was saved.
+K70. Among units of 1 ms of which every fifth crashes, a valid one ran 33 times before it was saved.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Cut after retry idles site
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/faults/cut_after_retry_idles_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cut blocks large results after library load
 
-Class: other. Found by: tester, audit of recent fixes.
+Class: other. Found by: a trial (audit of recent fixes).
 Test: `tests/cases/bugs/faults/cut_blocks_large_results_after_library_load.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cut blocks unit that loads library
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/faults/cut_blocks_unit_that_loads_library.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cut loses results after library load
 
-Class: lost data. Found by: tester, audit of recent fixes.
+Class: lost data. Found by: a trial (audit of recent fixes).
 Test: `tests/cases/bugs/faults/cut_loses_results_after_library_load.sh`.
 
 ## Symptom

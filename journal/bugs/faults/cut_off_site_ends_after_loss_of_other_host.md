@@ -1,6 +1,6 @@
 # Cut off site ends after loss of other host
 
-Class: other, worse than release 0.3.0. Found by: tester, audit of recent fixes.
+Class: other, worse than release 0.3.0. Found by: a trial (audit of recent fixes).
 Test: `tests/cases/bugs/faults/cut_off_site_ends_after_loss_of_other_host.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Exiting sigterm handler fails unit
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/exiting_sigterm_handler_fails_unit.sh`.
 
 ## Symptom

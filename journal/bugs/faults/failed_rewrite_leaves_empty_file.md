@@ -1,6 +1,6 @@
 # Failed rewrite leaves empty file
 
-Class: lost data. Found by: tester, replicas.
+Class: lost data. Found by: a trial (replicas).
 Test: `tests/cases/bugs/faults/failed_rewrite_leaves_empty_file.sh`.
 
 ## Symptom

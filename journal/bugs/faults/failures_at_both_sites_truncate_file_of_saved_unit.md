@@ -1,6 +1,6 @@
 # Failures at both sites truncate file of saved unit
 
-Class: lost data. Found by: developer, master.
+Class: lost data. Found by: work on the code (master).
 Test: `tests/cases/bugs/faults/failures_at_both_sites_truncate_file_of_saved_unit.sh`.
 
 ## Symptom

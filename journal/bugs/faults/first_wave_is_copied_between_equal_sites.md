@@ -1,11 +1,11 @@
 # First wave is copied between equal sites
 
-Class: other. Found by: reviewer, weakened tests.
+Class: other. Found by: a review (weakened tests).
 Test: `PredictionTest.FirstWaveIsNotCopiedBetweenEqualSites`.
 
 ## Symptom
 
-W22. With one unit per worker at three equal sites, copies repeated 15% of the work on one seed of ten. The test had
+With one unit per worker at three equal sites, copies repeated 15% of the work on one seed of ten. The test had
 lost its bound of 5%.
 
 ## Cause

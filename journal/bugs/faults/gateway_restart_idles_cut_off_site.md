@@ -1,6 +1,6 @@
 # Gateway restart idles cut off site
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/gateway_restart_idles_cut_off_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Hang at cut off site truncates file
 
-Class: lost data. Found by: developer, sites.
+Class: lost data. Found by: work on the code (sites).
 Test: `tests/cases/bugs/faults/hang_at_cut_off_site_truncates_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Healed cut truncates file of saved unit
 
-Class: lost data. Found by: tester, site checks and histories.
+Class: lost data. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/healed_cut_truncates_file_of_saved_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Host crash drops pending rewrite
 
-Class: lost data. Found by: tester, site checks.
+Class: lost data. Found by: a trial (site checks).
 Test: `tests/cases/bugs/faults/host_crash_drops_pending_rewrite.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Hung disk after reboots stalls job
 
-Class: crash or hang. Found by: developer, host histories.
+Class: crash or hang. Found by: work on the code (host histories).
 Test: `tests/history/hosts`, seed 31488, and `InputSpoolTest.DropsTheInputsOnAHungDiskOnlyIfTheyCanBeReplaced`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Hung disk stalls cut off site
 
-Class: crash or hang. Found by: developer, host histories.
+Class: crash or hang. Found by: work on the code (host histories).
 Test: `test_cut_site_works_from_its_disks_after_its_gateways_restart`.
 
 ## Symptom
 
-K45, N22. The disk of a cut-off site's dispatcher hangs, and the inputs are only on disk. The site computed nothing
+K45. The disk of a cut-off site's dispatcher hangs, and the inputs are only on disk. The site computed nothing
 until the cut ended, although its other gateway had the inputs too.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Hung gateway disk stalls site
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/faults/hung_gateway_disk_stalls_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Hung member at cut off site blocks job end
 
-Class: crash or hang. Found by: tester, staging and side effects.
+Class: crash or hang. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/faults/hung_member_at_cut_off_site_blocks_job_end.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Ignored signal shortens pipe write
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/faults/ignored_signal_shortens_pipe_write.sh`.
 
 ## Symptom

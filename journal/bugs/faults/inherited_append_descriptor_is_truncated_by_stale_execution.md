@@ -1,6 +1,6 @@
 # Inherited append descriptor is truncated by stale execution
 
-Class: lost data. Found by: developer.
+Class: lost data. Found by: work on the code.
 Test: `tests/cases/bugs/faults/inherited_append_descriptor_is_truncated_by_stale_execution.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Inputs exceed spool size
 
-Class: other. Found by: tester, sizes and limits.
+Class: other. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/faults/inputs_exceed_spool_size.sh`.
 
 ## Symptom
 
-Promise: Z6, a gateway stores at most spool_size of inputs.
+Promise: a gateway stores at most spool_size of inputs.
 
 Expected: with spool_size = "128MiB", no gateway's inputs directory exceeds that by more than one input.
 

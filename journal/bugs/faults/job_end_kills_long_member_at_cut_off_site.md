@@ -1,6 +1,6 @@
 # Job end kills long member at cut off site
 
-Class: lost data. Found by: tester, backups and rebuilds.
+Class: lost data. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/faults/job_end_kills_long_member_at_cut_off_site.sh`.
 
 ## Symptom

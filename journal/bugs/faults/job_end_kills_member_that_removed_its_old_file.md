@@ -1,6 +1,6 @@
 # Job end kills member that removed its old file
 
-Class: lost data. Found by: tester, core and histories.
+Class: lost data. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/job_end_kills_member_that_removed_its_old_file.sh`.
 
 ## Symptom

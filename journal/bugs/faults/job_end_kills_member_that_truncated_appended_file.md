@@ -1,6 +1,6 @@
 # Job end kills member that truncated appended file
 
-Class: lost data. Found by: tester, restarts.
+Class: lost data. Found by: a trial (restarts).
 Test: `tests/cases/bugs/faults/job_end_kills_member_that_truncated_appended_file.sh`.
 
 ## Symptom

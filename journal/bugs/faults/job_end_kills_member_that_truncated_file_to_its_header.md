@@ -1,6 +1,6 @@
 # Job end kills member that truncated file to its header
 
-Class: lost data. Found by: tester, adoption and text outputs.
+Class: lost data. Found by: a trial (adoption and text outputs).
 Test: `tests/cases/bugs/faults/job_end_kills_member_that_truncated_file_to_its_header.sh`.
 
 ## Symptom

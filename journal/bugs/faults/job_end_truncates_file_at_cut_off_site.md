@@ -1,6 +1,6 @@
 # Job end truncates file at cut off site
 
-Class: lost data. Found by: developer, sites.
+Class: lost data. Found by: work on the code (sites).
 Test: `tests/cases/bugs/faults/job_end_truncates_file_at_cut_off_site.sh`.
 
 ## Symptom

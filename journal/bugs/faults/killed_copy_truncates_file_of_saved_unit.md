@@ -1,6 +1,6 @@
 # Killed copy truncates file of saved unit
 
-Class: lost data. Found by: developer, sites.
+Class: lost data. Found by: work on the code (sites).
 Test: `tests/cases/bugs/faults/killed_copy_truncates_file_of_saved_unit.sh`.
 
 ## Symptom

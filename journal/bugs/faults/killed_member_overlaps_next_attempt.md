@@ -1,6 +1,6 @@
 # Killed member overlaps next attempt
 
-Class: other. Found by: developer, from a failure of the control of `large_input_runs_unit_on_every_idle_worker`.
+Class: other. Found by: work on the code (from a failure of the control of `large_input_runs_unit_on_every_idle_worker`).
 Test: `tests/cases/bugs/faults/killed_member_overlaps_next_attempt.sh`.
 
 ## Symptom

@@ -1,12 +1,11 @@
 # Large input runs unit on every idle worker
 
-Class: wrong answer. Found by: tester, sizes and limits.
+Class: wrong answer. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/faults/large_input_runs_unit_on_every_idle_worker.sh`.
 
 ## Symptom
 
-Promise: R11, a unit with side effects never runs twice concurrently; B11, queueing causes no re-issue storm; L1 and S6,
-a killed process changes no result and fails no good unit; Z1, --input files may have 250 MiB.
+Promise: a unit with side effects never runs twice concurrently; queueing causes no re-issue storm; a killed process changes no result and fails no good unit; --input files may have 250 MiB.
 
 Expected: after its worker is killed, a member with an --input of 240 MiB runs once more, and saves 40.
 

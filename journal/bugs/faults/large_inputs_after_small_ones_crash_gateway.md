@@ -1,11 +1,11 @@
 # Large inputs after small ones crash gateway
 
-Class: crash or hang. Found by: tester, sizes and limits.
+Class: crash or hang. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/faults/large_inputs_after_small_ones_crash_gateway.sh`.
 
 ## Symptom
 
-Promise: Z1, an input may have 256 MiB; B2, every unit ends with a saved result.
+Promise: an input may have 256 MiB; every unit ends with a saved result.
 
 Expected: 4,000 units of 4 ms complete, of which 40 consecutive ones have inputs of 30 MB and the others of 8 bytes.
 

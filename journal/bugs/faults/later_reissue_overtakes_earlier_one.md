@@ -1,12 +1,12 @@
 # Later reissue overtakes earlier one
 
-Class: other. Found by: developer, job simulator.
+Class: other. Found by: work on the code (job simulator).
 Test: `WorkerNodeTest.StartsReissuedUnitsFirstAndInTheOrderOfTheirArrival`, and the simulator's seeds 3058800 and
 3094060.
 
 ## Symptom
 
-K69, N11. After several deaths within 0.4 s, a prefetched unit started later than the re-issue bound.
+K69. After several deaths within 0.4 s, a prefetched unit started later than the re-issue bound.
 
 ## Cause
 

@@ -1,11 +1,11 @@
 # Link bound site holds large backlog
 
-Class: other. Found by: reviewer, weakened tests.
+Class: other. Found by: a review (weakened tests).
 Test: `PlacementTest.FillsALinkInEitherDirectionWithABoundedBacklog`.
 
 ## Symptom
 
-W21. A site whose workers are faster than its link holds more than the 20 MB that the test first allowed.
+A site whose workers are faster than its link holds more than the 20 MB that the test first allowed.
 
 ## Cause
 

@@ -1,11 +1,11 @@
 # Link that slows early causes copies
 
-Class: other. Found by: developer, history checker.
+Class: other. Found by: work on the code (history checker).
 Test: `CopyTest.LinkThatIsBrieflySlowAfterItsFirstResultsCausesFewCopies`.
 
 ## Symptom
 
-K64, N21. A link became slow after a site's first four results, and those behind it were computed again: 1,263
+K64. A link became slow after a site's first four results, and those behind it were computed again: 1,263
 executions of 1,200 units in history 520, and 613 of 450 in the model.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Long cut test races with home site
 
-Class: other. Found by: developer, CI.
+Class: other. Found by: work on the code (CI).
 Test: `test_results_of_a_long_cut_are_accepted_or_counted_as_duplicates`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Long outage without canary fails valid units
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/faults/long_outage_without_canary_fails_valid_units.sh`.
 
 ## Symptom

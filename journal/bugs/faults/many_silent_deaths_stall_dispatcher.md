@@ -1,6 +1,6 @@
 # Many silent deaths stall dispatcher
 
-Class: crash or hang. Found by: developer, a run with 102,400 workers.
+Class: crash or hang. Found by: work on the code (a run with 102,400 workers).
 Test: `SiteDispatcherTest.DeathsOfOneHostTakeLessProcessorTimeThanTheStartOfTheSite`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # New generation repeats delivered unit
 
-Class: wrong answer. Found by: developer, sites.
+Class: wrong answer. Found by: work on the code (sites).
 Test: `NewGenerationEndsTheLeaseOfADeliveredUnitOnlyIfItDiscardsThat` in `src/ensemble/site/site_dispatcher_test.cc`.
 
 ## Symptom

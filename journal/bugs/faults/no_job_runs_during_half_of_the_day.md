@@ -1,6 +1,6 @@
 # No job runs during half of the day
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/no_job_runs_during_half_of_the_day.sh`.
 
 ## Symptom

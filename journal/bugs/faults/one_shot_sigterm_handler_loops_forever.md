@@ -1,6 +1,6 @@
 # One shot sigterm handler loops forever
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/one_shot_sigterm_handler_loops_forever.sh`.
 
 ## Symptom

@@ -1,12 +1,12 @@
 # Only site idles during cut
 
-Class: other. Found by: reviewer, weakened tests.
+Class: other. Found by: a review (weakened tests).
 Test: `AutonomyTest.OnlySiteComputesEveryUnitDuringACut`,
 `test_cut_site_works_from_its_disks_after_its_gateways_restart`.
 
 ## Symptom
 
-W25, N20. A job's only site with workers stopped after 80% of the units during a cut. The test had been lowered to 75%.
+A job's only site with workers stopped after 80% of the units during a cut. The test had been lowered to 75%.
 
 ## Cause
 

@@ -1,11 +1,11 @@
 # Overlapping pauses repeat units
 
-Class: other. Found by: reviewer, audit of release 0.2.0.
+Class: other. Found by: a review (audit of release 0.2.0).
 Test: `test_history_that_has_repeated_units_keeps_every_promise`, seed 834010.
 
 ## Symptom
 
-K74, N21. A history with only pauses, delays and resets ran 990 executions for 900 units.
+K74. A history with only pauses, delays and resets ran 990 executions for 900 units.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Own cpu limit discards result
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/own_cpu_limit_discards_result.sh`.
 
 ## Symptom

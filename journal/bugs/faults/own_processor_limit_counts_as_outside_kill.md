@@ -1,6 +1,6 @@
 # Own processor limit counts as outside kill
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/faults/own_processor_limit_counts_as_outside_kill.sh`.
 
 ## Symptom

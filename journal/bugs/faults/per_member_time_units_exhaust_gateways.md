@@ -1,11 +1,11 @@
 # Per member time units exhaust gateways
 
-Class: crash or hang. Found by: tester, sizes and limits.
+Class: crash or hang. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/faults/per_member_time_units_exhaust_gateways.sh`.
 
 ## Symptom
 
-Promise: B10, gateways do not saturate and stall the sites; B7, a partitioned site only delays its results; E3,
+Promise: gateways do not saturate and stall the sites; a partitioned site only delays its results;
 per-member coordinates are supported. docs/performance.md bounds a gateway's memory at 512 MB.
 
 Expected: 12,000 members whose NetCDF time axis is in "hours since" their own start pass a link after a cut, and no

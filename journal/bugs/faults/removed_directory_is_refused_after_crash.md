@@ -1,6 +1,6 @@
 # Removed directory is refused after crash
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/removed_directory_is_refused_after_crash.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Restarted site recomputes saved units
 
-Class: other. Found by: reviewer, audit of release 0.2.0.
+Class: other. Found by: a review (audit of release 0.2.0).
 Test: `SiteDispatcherTest.LeasesOfAnEarlierLaunchWaitForTheMaster`.
 
 ## Symptom
 
-K75, N21. After every process was killed, one site computed 33 acknowledged units again.
+K75. After every process was killed, one site computed 33 acknowledged units again.
 
 ## Cause
 

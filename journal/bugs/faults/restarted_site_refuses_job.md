@@ -1,6 +1,6 @@
 # Restarted site refuses job
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/faults/restarted_site_refuses_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rewrite at first site hangs resume
 
-Class: crash or hang. Found by: tester, replicas.
+Class: crash or hang. Found by: a trial (replicas).
 Test: `tests/cases/bugs/faults/rewrite_at_first_site_hangs_resume.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Short outage fails valid units
 
-Class: other. Found by: tester, known bugs.
+Class: other. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/faults/short_outage_fails_valid_units.sh`.
 
 ## Symptom
@@ -18,7 +18,7 @@ ensemble/site/site_dispatcher_failures.cc confirms a failure by the worker's nex
 
 ## Fix
 
-K61, N10. Two failures in a row, of one worker or at one site, may be an outage. With max_attempts = 1, the first
+K61. Two failures in a row, of one worker or at one site, may be an outage. With max_attempts = 1, the first
 failures that await confirmation then count toward nothing, and those units run again after a success
 (`FailureTest.SingleAttemptIsNotLostToAShortOutage`).
 

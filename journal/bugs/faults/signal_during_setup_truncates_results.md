@@ -1,6 +1,6 @@
 # Signal during setup truncates results
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/signal_during_setup_truncates_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Signal from own helper discards result
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/signal_from_own_helper_discards_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Signalfd slows every system call
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/faults/signalfd_slows_every_system_call.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Sigterm handler saves truncated results
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/faults/sigterm_handler_saves_truncated_results.sh`.
 
 ## Symptom

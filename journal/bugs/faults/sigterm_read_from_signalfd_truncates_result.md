@@ -1,6 +1,6 @@
 # SIGTERM read from signalfd truncates result
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/faults/sigterm_read_from_signalfd_truncates_result.sh`.
 
 ## Symptom

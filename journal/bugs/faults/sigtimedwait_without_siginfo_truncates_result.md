@@ -1,6 +1,6 @@
 # Sigtimedwait without siginfo truncates result
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/faults/sigtimedwait_without_siginfo_truncates_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Simulator seeds were not repeated
 
-Class: other. Found by: reviewer, known bugs.
+Class: other. Found by: a review (known bugs).
 Test: `ensemble_simulator`.
 
 ## Symptom

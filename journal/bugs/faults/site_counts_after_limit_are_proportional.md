@@ -1,6 +1,6 @@
 # Site counts after limit are proportional
 
-Class: other. Found by: developer, status (K37).
+Class: other. Found by: work on the code (status (K37)).
 Test: `test_site_counts_after_a_limit_are_exact` in `tests/test_status_page.py`.
 
 ## Symptom

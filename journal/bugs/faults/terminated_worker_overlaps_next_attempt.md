@@ -1,6 +1,6 @@
 # Terminated worker overlaps next attempt
 
-Class: other. Found by: tester, core and histories.
+Class: other. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/terminated_worker_overlaps_next_attempt.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unit over cpu limit runs 52 times
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/unit_over_cpu_limit_runs_52_times.sh`.
 
 ## Symptom

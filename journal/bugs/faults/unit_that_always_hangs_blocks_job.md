@@ -1,11 +1,11 @@
 # Unit that always hangs blocks job
 
-Class: crash or hang. Found by: reviewer, known bugs.
+Class: crash or hang. Found by: a review (known bugs).
 Test: `FailureTest.UnitTimeoutFailsAUnitThatAlwaysHangs`, `CopyTest.CopyThatHangsTooKeepsNoQueuedUnitWaiting`.
 
 ## Symptom
 
-K49, N17. Without unit_timeout, a job with a unit that hangs on every worker never ends.
+K49. Without unit_timeout, a job with a unit that hangs on every worker never ends.
 
 ## Cause
 

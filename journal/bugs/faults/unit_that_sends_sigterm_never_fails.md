@@ -1,6 +1,6 @@
 # Unit that sends sigterm never fails
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/faults/unit_that_sends_sigterm_never_fails.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved late unit runs twice at once
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/faults/unobserved_late_unit_runs_twice_at_once.sh`.
 
 ## Symptom

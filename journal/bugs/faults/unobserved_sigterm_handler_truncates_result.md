@@ -1,6 +1,6 @@
 # Unobserved SIGTERM handler truncates result
 
-Class: wrong answer. Found by: developer, sites.
+Class: wrong answer. Found by: work on the code (sites).
 Test: `tests/cases/bugs/faults/unobserved_sigterm_handler_truncates_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved warning read by sigwait truncates results
 
-Class: wrong answer. Found by: developer, review of the journal.
+Class: wrong answer. Found by: work on the code (review of the journal).
 Test: `tests/cases/bugs/faults/unobserved_warning_read_by_sigwait_truncates_results.sh`.
 
 ## Symptom

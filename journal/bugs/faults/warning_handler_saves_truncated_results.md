@@ -1,6 +1,6 @@
 # Warning handler saves truncated results
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/faults/warning_handler_saves_truncated_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Warning read by sigwait truncates results
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/faults/warning_read_by_sigwait_truncates_results.sh`.
 
 ## Symptom

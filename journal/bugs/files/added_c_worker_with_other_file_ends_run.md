@@ -1,6 +1,6 @@
 # Added C worker with other file ends run
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/files/added_c_worker_with_other_file_ends_run.sh`.
 
 ## Symptom

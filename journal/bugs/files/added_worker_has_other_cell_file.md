@@ -1,6 +1,6 @@
 # Added worker has other cell file
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/added_worker_has_other_cell_file.sh`.
 
 ## Symptom

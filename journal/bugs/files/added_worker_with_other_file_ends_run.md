@@ -1,6 +1,6 @@
 # Added worker with other file ends run
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/added_worker_with_other_file_ends_run.sh`.
 
 ## Symptom

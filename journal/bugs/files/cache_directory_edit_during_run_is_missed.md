@@ -1,6 +1,6 @@
 # Cache directory edit during run is missed
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/cache_directory_edit_during_run_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cell file replaced with older time is missed
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/cell_file_replaced_with_older_time_is_missed.sh`.
 
 ## Symptom

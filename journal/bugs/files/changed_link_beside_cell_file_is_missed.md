@@ -1,6 +1,6 @@
 # Changed link beside cell file is missed
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/changed_link_beside_cell_file_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Chmod of staged inputs repeats members
 
-Class: other. Found by: tester, fixes of observation.
+Class: other. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/chmod_of_staged_inputs_repeats_members.sh`.
 
 ## Symptom

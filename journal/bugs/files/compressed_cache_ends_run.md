@@ -1,6 +1,6 @@
 # Compressed cache ends run
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/compressed_cache_ends_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Concurrent sqlite readers hide edit
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/concurrent_sqlite_readers_hide_edit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Concurrent writers miss each others mark
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `OfTwoConcurrentWritersOneGetsTheOthersMark`, `FrozenHolderOfTheLockCountsAsARunningWriter` and
 `tests/cases/bugs/files/conflict_between_site_directories_is_missed.sh`.
 

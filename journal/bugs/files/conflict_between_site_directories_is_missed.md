@@ -1,6 +1,6 @@
 # Conflict between site directories is missed
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/conflict_between_site_directories_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Conflict without observer is missed
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/conflict_without_observer_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy before first write ends run
 
-Class: other. Found by: tester, known bugs.
+Class: other. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/copy_before_first_write_ends_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy with times overwrites shared input
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/copy_with_times_overwrites_shared_input.sh`.
 
 ## Symptom

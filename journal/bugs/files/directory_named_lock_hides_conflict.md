@@ -1,6 +1,6 @@
 # Directory named lock hides conflict
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/directory_named_lock_hides_conflict.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Duplicate class name crashes master
 
-Class: crash or hang. Found by: developer, release build.
+Class: crash or hang. Found by: work on the code (release build).
 Test: `test_script_with_a_relative_path_after_an_option_is_observed`, in a release build.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Duration covers last command
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_duration_of_a_resumed_job_is_named_as_that_of_its_latest_run`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Early ETA is too short
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `test_eta_waits_for_more_than_the_first_results` in `tests/test_status.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Edit behind linked cell file mixes results
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/edit_behind_linked_cell_file_mixes_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Edit beside cell file is missed
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/edit_beside_cell_file_is_missed.sh`.
 
 ## Symptom

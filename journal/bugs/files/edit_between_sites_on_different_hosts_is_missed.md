@@ -1,6 +1,6 @@
 # Edit between sites on different hosts is missed
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/files/edit_between_sites_on_different_hosts_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Edit between two sites is missed
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/edit_between_two_sites_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Edit of symlinked shared input is missed
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/edit_of_symlinked_shared_input_is_missed.sh`.
 
 ## Symptom

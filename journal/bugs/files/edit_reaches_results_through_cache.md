@@ -1,6 +1,6 @@
 # Edit reaches results through cache
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/edit_reaches_results_through_cache.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # File used through stat is no input
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/file_used_through_stat_is_no_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Grown directory is no longer staged
 
-Class: crash or hang. Found by: tester, files of members.
+Class: crash or hang. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/grown_directory_is_no_longer_staged.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Hard link breaks gunzip and cp
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/hard_link_breaks_gunzip_and_cp.sh`.
 
 ## Symptom

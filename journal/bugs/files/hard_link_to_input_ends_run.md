@@ -1,6 +1,6 @@
 # Hard link to input ends run
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/hard_link_to_input_ends_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Histogram omits finite values
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_histogram_has_every_finite_value`.
 
 ## Symptom

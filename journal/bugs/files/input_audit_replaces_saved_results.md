@@ -1,6 +1,6 @@
 # Input audit replaces saved results
 
-Class: lost data. Found by: tester, known bugs.
+Class: lost data. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/input_audit_replaces_saved_results.sh`.
 
 ## Symptom

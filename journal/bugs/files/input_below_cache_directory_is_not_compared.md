@@ -1,6 +1,6 @@
 # Input below cache directory is not compared
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/input_below_cache_directory_is_not_compared.sh`.
 
 ## Symptom

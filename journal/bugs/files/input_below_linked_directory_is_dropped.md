@@ -1,6 +1,6 @@
 # Input below linked directory is dropped
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/input_below_linked_directory_is_dropped.sh`.
 
 ## Symptom

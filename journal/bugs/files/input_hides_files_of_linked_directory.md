@@ -1,6 +1,6 @@
 # Input hides files of linked directory
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/files/input_hides_files_of_linked_directory.sh`.
 
 ## Symptom

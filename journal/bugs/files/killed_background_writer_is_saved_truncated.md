@@ -1,6 +1,6 @@
 # Killed background writer is saved truncated
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/killed_background_writer_is_saved_truncated.sh`.
 
 ## Symptom

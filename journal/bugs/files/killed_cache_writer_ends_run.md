@@ -1,6 +1,6 @@
 # Killed cache writer ends run
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/killed_cache_writer_ends_run.sh`.
 
 ## Symptom

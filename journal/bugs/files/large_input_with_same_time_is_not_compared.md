@@ -1,6 +1,6 @@
 # Large input with same time is not compared
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/large_input_with_same_time_is_not_compared.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Large shared input is no copy
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/large_shared_input_is_no_copy.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Large shared input is no regular file
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/large_shared_input_is_no_regular_file.sh` and `tests/test_scratch_file_system.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Late cell file keeps old result
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/late_cell_file_keeps_old_result.sh`.
 
 ## Symptom

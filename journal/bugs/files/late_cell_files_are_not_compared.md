@@ -1,6 +1,6 @@
 # Late cell files are not compared
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/late_cell_files_are_not_compared.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Later members read base file
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/later_members_read_base_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Link to enclosing directory refuses upgraded run
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `test_input_with_a_link_to_an_enclosing_directory_resumes` in `tests/test_released_state.py`.
 
 ## Symptom

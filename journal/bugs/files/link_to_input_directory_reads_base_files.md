@@ -1,6 +1,6 @@
 # Link to input directory reads base files
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/link_to_input_directory_reads_base_files.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Link to old output dangles
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/link_to_old_output_dangles.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Link to output reads old output
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/link_to_output_reads_old_output.sh`.
 
 ## Symptom

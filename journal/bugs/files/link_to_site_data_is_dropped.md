@@ -1,6 +1,6 @@
 # Link to site data is dropped
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/link_to_site_data_is_dropped.sh`.
 
 ## Symptom

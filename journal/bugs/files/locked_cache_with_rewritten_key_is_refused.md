@@ -1,6 +1,6 @@
 # Locked cache with rewritten key is refused
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/files/locked_cache_with_rewritten_key_is_refused.sh`.
 
 ## Symptom

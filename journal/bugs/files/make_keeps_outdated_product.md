@@ -1,6 +1,6 @@
 # Make keeps outdated product
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/make_keeps_outdated_product.sh`.
 
 ## Symptom

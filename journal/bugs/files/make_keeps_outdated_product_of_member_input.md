@@ -1,6 +1,6 @@
 # Make keeps outdated product of member input
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/make_keeps_outdated_product_of_member_input.sh`.
 
 ## Symptom

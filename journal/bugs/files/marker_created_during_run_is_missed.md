@@ -1,6 +1,6 @@
 # Marker created during run is missed
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/marker_created_during_run_is_missed.sh`.
 
 ## Symptom

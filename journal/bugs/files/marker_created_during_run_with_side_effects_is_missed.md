@@ -1,6 +1,6 @@
 # Marker created during run with side effects is missed
 
-Class: wrong answer. Found by: developer, review of the journal.
+Class: wrong answer. Found by: work on the code (review of the journal).
 Test: `tests/cases/bugs/files/marker_created_during_run_with_side_effects_is_missed.sh`.
 
 ## Symptom

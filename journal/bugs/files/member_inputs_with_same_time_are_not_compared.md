@@ -1,6 +1,6 @@
 # Member inputs with same time are not compared
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/member_inputs_with_same_time_are_not_compared.sh`.
 
 ## Symptom

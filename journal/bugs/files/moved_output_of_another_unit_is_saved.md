@@ -1,6 +1,6 @@
 # Moved output of another unit is saved
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/moved_output_of_another_unit_is_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Observer bounds end checks
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `test_edit_of_one_of_many_cached_files_reaches_the_next_call`, `FilesThatExceedABatchFollowInLaterOnes`,
 `ChecksANewCommonFileAfterAnyNumberOfOtherNewFiles`, `ComparesARecentFileAfterAnyNumberOfOthers` and
 `AfterManyTestedPathsOnlyThoseOfTwoAttemptsAreReported`.

@@ -1,6 +1,6 @@
 # Observer stops fortran model at each rewind
 
-Class: other. Found by: tester, last repairs.
+Class: other. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/files/observer_stops_fortran_model_at_each_rewind.sh`.
 
 ## Symptom

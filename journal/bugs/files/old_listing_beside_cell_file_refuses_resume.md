@@ -1,6 +1,6 @@
 # Old listing beside cell file refuses resume
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/old_listing_beside_cell_file_refuses_resume.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Once written input is never compared
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/once_written_input_is_never_compared.sh`.
 
 ## Symptom

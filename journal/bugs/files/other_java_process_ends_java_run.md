@@ -1,6 +1,6 @@
 # Other java process ends java run
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/other_java_process_ends_java_run.sh`.
 
 ## Symptom

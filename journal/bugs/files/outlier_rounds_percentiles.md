@@ -1,6 +1,6 @@
 # Outlier rounds percentiles
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_percentiles_keep_their_digits_beside_an_outlier`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Output behind link is another units
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/output_behind_link_is_another_units.sh`.
 
 ## Symptom

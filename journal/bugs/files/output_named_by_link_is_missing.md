@@ -1,6 +1,6 @@
 # Output named by link is missing
 
-Class: other. Found by: tester, everyday use.
+Class: other. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/output_named_by_link_is_missing.sh`.
 
 ## Symptom

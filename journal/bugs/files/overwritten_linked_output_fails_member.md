@@ -1,6 +1,6 @@
 # Overwritten linked output fails member
 
-Class: other. Found by: tester, everyday use.
+Class: other. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/overwritten_linked_output_fails_member.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Own input files hide edit of mapped input
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/own_input_files_hide_edit_of_mapped_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Own input files multiply cached terrain
 
-Class: crash or hang. Found by: tester, everyday use.
+Class: crash or hang. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/own_input_files_multiply_cached_terrain.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Own input files repeat library setup
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/files/own_input_files_repeat_library_setup.sh`.
 
 ## Symptom

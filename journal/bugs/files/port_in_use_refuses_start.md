@@ -1,6 +1,6 @@
 # Port in use refuses start
 
-Class: other. Found by: developer, Slurm (K80).
+Class: other. Found by: work on the code (Slurm (K80)).
 Test: `test_port_in_use_is_named_and_the_same_command_works_later` in `tests/test_launcher_settings.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Read of growing log is refused
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/read_of_growing_log_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refilled cache is refused
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/refilled_cache_is_refused.sh`.
 
 ## Symptom

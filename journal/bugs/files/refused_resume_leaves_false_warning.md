@@ -1,6 +1,6 @@
 # Refused resume leaves false warning
 
-Class: other. Found by: tester, recovery.
+Class: other. Found by: a trial (recovery).
 Test: `tests/cases/bugs/files/refused_resume_leaves_false_warning.sh`.
 
 ## Symptom

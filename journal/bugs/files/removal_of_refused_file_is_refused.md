@@ -1,6 +1,6 @@
 # Removal of refused file is refused
 
-Class: other. Found by: tester, known bugs.
+Class: other. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/removal_of_refused_file_is_refused.sh`.
 
 ## Symptom

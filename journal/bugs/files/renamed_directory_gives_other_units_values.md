@@ -1,6 +1,6 @@
 # Renamed directory gives other units values
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/renamed_directory_gives_other_units_values.sh`.
 
 ## Symptom

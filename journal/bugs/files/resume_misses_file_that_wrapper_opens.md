@@ -1,6 +1,6 @@
 # Resume misses file that wrapper opens
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/resume_misses_file_that_wrapper_opens.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume misses file that wrapper pipes
 
-Class: wrong answer. Found by: developer, review of the journal.
+Class: wrong answer. Found by: work on the code (review of the journal).
 Test: `tests/cases/bugs/files/resume_misses_file_that_wrapper_pipes.sh`.
 
 ## Symptom

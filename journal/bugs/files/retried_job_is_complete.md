@@ -1,6 +1,6 @@
 # Retried job is complete
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_retried_units_of_a_stopped_job_are_neither_counted_nor_plotted`.
 
 ## Symptom

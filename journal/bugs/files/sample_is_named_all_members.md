@@ -1,6 +1,6 @@
 # Sample is named all members
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_range_of_a_sample_is_named_so`.
 
 ## Symptom

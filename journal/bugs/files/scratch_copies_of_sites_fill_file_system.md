@@ -1,6 +1,6 @@
 # Scratch copies of sites fill file system
 
-Class: crash or hang. Found by: tester, staging and side effects.
+Class: crash or hang. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/files/scratch_copies_of_sites_fill_file_system.sh`.
 
 ## Symptom

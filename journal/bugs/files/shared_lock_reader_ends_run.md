@@ -1,6 +1,6 @@
 # Shared lock reader ends run
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/shared_lock_reader_ends_run.sh`.
 
 ## Symptom

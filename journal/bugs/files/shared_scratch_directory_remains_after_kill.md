@@ -1,6 +1,6 @@
 # Shared scratch directory remains after kill
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/test_scratch_file_system.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Short lived version file changes result
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/short_lived_version_file_changes_result.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Side effects hide added input
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/side_effects_hide_added_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Sqlite edit in wal mode is missed
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/sqlite_edit_in_wal_mode_is_missed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Stale fortran output under lock is saved
 
-Class: wrong answer. Found by: tester, fixes of observation.
+Class: wrong answer. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/stale_fortran_output_under_lock_is_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Stale netcdf4 output is saved
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/stale_netcdf4_output_is_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Stale output of model that unlinks is saved
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/stale_output_of_model_that_unlinks_is_saved.sh`.
 
 ## Symptom

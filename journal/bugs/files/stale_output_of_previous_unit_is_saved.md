@@ -1,6 +1,6 @@
 # Stale output of previous unit is saved
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/stale_output_of_previous_unit_is_saved.sh`.
 
 ## Symptom

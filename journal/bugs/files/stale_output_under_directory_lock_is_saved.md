@@ -1,6 +1,6 @@
 # Stale output under directory lock is saved
 
-Class: wrong answer. Found by: tester, fixes of member files.
+Class: wrong answer. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/stale_output_under_directory_lock_is_saved.sh`.
 
 ## Symptom

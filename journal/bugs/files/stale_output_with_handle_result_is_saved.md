@@ -1,6 +1,6 @@
 # Stale output with handle_result is saved
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/stale_output_with_handle_result_is_saved.sh`.
 
 ## Symptom

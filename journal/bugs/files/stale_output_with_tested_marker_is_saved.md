@@ -1,6 +1,6 @@
 # Stale output with tested marker is saved
 
-Class: wrong answer. Found by: tester, fixes of observation.
+Class: wrong answer. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/stale_output_with_tested_marker_is_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Status and contents of pinned code differ
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `test_job_leaves_no_bytecode_of_the_old_version_for_an_edited_module` and `test_edited_script_can_be_copied` in
 `tests/test_installed_code.py`.
 

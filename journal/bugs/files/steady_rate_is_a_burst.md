@@ -1,6 +1,6 @@
 # Steady rate is a burst
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_sustained_rate_is_no_burst`.
 
 ## Symptom

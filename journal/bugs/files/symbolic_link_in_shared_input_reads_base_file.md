@@ -1,6 +1,6 @@
 # Symbolic link in shared input reads base file
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/symbolic_link_in_shared_input_reads_base_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Tested paths fill result log
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/files/tested_paths_fill_result_log.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Undone edit reaches running members
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/undone_edit_reaches_running_members.sh`.
 
 ## Symptom

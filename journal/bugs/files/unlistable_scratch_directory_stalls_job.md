@@ -1,6 +1,6 @@
 # Unlistable scratch directory stalls job
 
-Class: crash or hang. Found by: tester, operator tools.
+Class: crash or hang. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/unlistable_scratch_directory_stalls_job.sh`.
 
 ## Symptom

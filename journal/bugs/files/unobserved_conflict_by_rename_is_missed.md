@@ -1,6 +1,6 @@
 # Unobserved conflict by rename is missed
 
-Class: wrong answer. Found by: tester, member files.
+Class: wrong answer. Found by: a trial (member files).
 Test: `tests/cases/bugs/files/unobserved_conflict_by_rename_is_missed.sh`.
 
 ## Symptom

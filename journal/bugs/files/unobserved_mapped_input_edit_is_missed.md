@@ -1,6 +1,6 @@
 # Unobserved mapped input edit is missed
 
-Class: wrong answer. Found by: tester, fixes of observation.
+Class: wrong answer. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/unobserved_mapped_input_edit_is_missed.sh`.
 
 ## Symptom

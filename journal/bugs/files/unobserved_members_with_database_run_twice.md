@@ -1,6 +1,6 @@
 # Unobserved members with database run twice
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/files/unobserved_members_with_database_run_twice.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved occasional output ends run
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/unobserved_occasional_output_ends_run.sh`.
 
 ## Symptom

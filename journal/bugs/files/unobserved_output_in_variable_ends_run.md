@@ -1,6 +1,6 @@
 # Unobserved output in variable ends run
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/unobserved_output_in_variable_ends_run.sh`.
 
 ## Symptom

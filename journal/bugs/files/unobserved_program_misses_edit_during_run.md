@@ -1,6 +1,6 @@
 # Unobserved program misses edit during run
 
-Class: wrong answer. Found by: tester, weakened tests.
+Class: wrong answer. Found by: a trial (weakened tests).
 Test: `tests/cases/bugs/files/unobserved_program_misses_edit_during_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved program takes input of other job
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/files/unobserved_program_takes_input_of_other_job.sh`.
 
 ## Symptom

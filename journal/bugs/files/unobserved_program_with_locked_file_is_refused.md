@@ -1,6 +1,6 @@
 # Unobserved program with locked file is refused
 
-Class: other. Found by: tester, fixes of observation.
+Class: other. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/unobserved_program_with_locked_file_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved progress file ends run
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/unobserved_progress_file_ends_run.sh`.
 
 ## Symptom

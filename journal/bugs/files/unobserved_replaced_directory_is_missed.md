@@ -1,6 +1,6 @@
 # Unobserved replaced directory is missed
 
-Class: wrong answer. Found by: tester, fixes of observation.
+Class: wrong answer. Found by: a trial (fixes of observation).
 Test: `tests/cases/bugs/files/unobserved_replaced_directory_is_missed.sh`.
 
 ## Symptom

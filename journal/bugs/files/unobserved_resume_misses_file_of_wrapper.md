@@ -1,6 +1,6 @@
 # Unobserved resume misses file of wrapper
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/unobserved_resume_misses_file_of_wrapper.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved resume misses partial edit
 
-Class: wrong answer. Found by: developer, master.
+Class: wrong answer. Found by: work on the code (master).
 Test: `tests/cases/bugs/files/unobserved_resume_misses_partial_edit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved run accepts edit of named input
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/unobserved_run_accepts_edit_of_named_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unobserved saved unit runs as canary
 
-Class: lost data. Found by: developer, master.
+Class: lost data. Found by: work on the code (master).
 Test: `tests/cases/bugs/files/unobserved_saved_unit_runs_as_canary.sh`.
 
 ## Symptom

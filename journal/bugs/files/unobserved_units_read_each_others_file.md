@@ -1,6 +1,6 @@
 # Unobserved units read each others file
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/files/unobserved_units_read_each_others_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unread file beside cell file fails members
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/unread_file_beside_cell_file_fails_members.sh`.
 
 ## Symptom

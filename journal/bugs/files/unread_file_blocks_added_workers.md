@@ -1,6 +1,6 @@
 # Unread file blocks added workers
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/files/unread_file_blocks_added_workers.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unread fortran log is refused
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/files/unread_fortran_log_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unused link in shared input refuses resume
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/files/unused_link_in_shared_input_refuses_resume.sh`.
 
 ## Symptom

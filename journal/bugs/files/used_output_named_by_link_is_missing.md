@@ -1,6 +1,6 @@
 # Used output named by link is missing
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/files/used_output_named_by_link_is_missing.sh`.
 
 ## Symptom

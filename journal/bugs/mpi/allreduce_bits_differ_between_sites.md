@@ -1,6 +1,6 @@
 # Allreduce bits differ between sites
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/allreduce_bits_differ_between_sites.sh`.
 
 ## Symptom

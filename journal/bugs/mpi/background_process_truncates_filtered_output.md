@@ -1,6 +1,6 @@
 # Background process truncates filtered output
 
-Class: lost data. Found by: developer, MPI.
+Class: lost data. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/background_process_truncates_filtered_output.sh`.
 
 ## Symptom

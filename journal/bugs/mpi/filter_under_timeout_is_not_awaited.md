@@ -1,6 +1,6 @@
 # Filter under timeout is not awaited
 
-Class: lost data. Found by: tester, clients and formats.
+Class: lost data. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/filter_under_timeout_is_not_awaited.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Filter under timeout with error log is not awaited
 
-Class: lost data. Found by: tester, MPI and text outputs.
+Class: lost data. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/filter_under_timeout_with_error_log_is_not_awaited.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Gateway host outage kills healthy ranks
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/gateway_host_outage_kills_healthy_ranks.sh`.
 
 ## Symptom

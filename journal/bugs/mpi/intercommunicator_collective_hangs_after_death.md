@@ -1,6 +1,6 @@
 # Intercommunicator collective hangs after death
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/intercommunicator_collective_hangs_after_death.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Intercommunicator refusal shifts later results
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/intercommunicator_refusal_shifts_later_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Link outage after finalize kills rank 0
 
-Class: lost data. Found by: tester, MPI.
+Class: lost data. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/link_outage_after_finalize_kills_rank_0.sh`.
 
 ## Symptom

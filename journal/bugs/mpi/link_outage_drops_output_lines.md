@@ -1,6 +1,6 @@
 # Link outage drops output lines
 
-Class: lost data. Found by: tester, MPI.
+Class: lost data. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/link_outage_drops_output_lines.sh`.
 
 ## Symptom

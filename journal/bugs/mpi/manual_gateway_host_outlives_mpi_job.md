@@ -1,6 +1,6 @@
 # Manual gateway host outlives mpi job
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/manual_gateway_host_outlives_mpi_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Monitor truncates filter of named pipe
 
-Class: lost data. Found by: tester, clients and formats.
+Class: lost data. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/monitor_truncates_filter_of_named_pipe.sh`.
 
 ## Symptom

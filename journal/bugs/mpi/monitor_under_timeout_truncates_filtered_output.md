@@ -1,6 +1,6 @@
 # Monitor under timeout truncates filtered output
 
-Class: lost data. Found by: tester, MPI replays.
+Class: lost data. Found by: a trial (MPI replays).
 Test: `tests/cases/bugs/mpi/monitor_under_timeout_truncates_filtered_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Monitor with here string delays end of job
 
-Class: other. Found by: tester, MPI and text outputs.
+Class: other. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/monitor_with_here_string_delays_end_of_job.sh`.
 
 ## Symptom

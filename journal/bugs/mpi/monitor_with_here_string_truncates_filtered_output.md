@@ -1,6 +1,6 @@
 # Monitor with here string truncates filtered output
 
-Class: lost data. Found by: tester, clients and formats.
+Class: lost data. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/monitor_with_here_string_truncates_filtered_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Mpi rank exit kills output filter
 
-Class: lost data. Found by: tester, clients and connectors.
+Class: lost data. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/mpi_rank_exit_kills_output_filter.sh`.
 
 ## Symptom

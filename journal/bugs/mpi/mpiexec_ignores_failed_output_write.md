@@ -1,6 +1,6 @@
 # Mpiexec ignores failed output write
 
-Class: lost data. Found by: tester, clients and connectors.
+Class: lost data. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/mpiexec_ignores_failed_output_write.sh`.
 
 ## Symptom

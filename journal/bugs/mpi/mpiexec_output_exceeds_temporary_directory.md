@@ -1,6 +1,6 @@
 # Mpiexec output exceeds temporary directory
 
-Class: lost data. Found by: tester, clients and connectors.
+Class: lost data. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/mpiexec_output_exceeds_temporary_directory.sh`.
 
 ## Symptom

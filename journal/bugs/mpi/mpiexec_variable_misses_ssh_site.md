@@ -1,6 +1,6 @@
 # Mpiexec variable misses ssh site
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/mpiexec_variable_misses_ssh_site.sh`.
 
 ## Symptom

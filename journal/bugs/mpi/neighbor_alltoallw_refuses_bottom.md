@@ -1,6 +1,6 @@
 # Neighbor alltoallw refuses bottom
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/neighbor_alltoallw_refuses_bottom.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pause confirms for mpi job
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/mpi/pause_confirms_for_mpi_job.sh`.
 
 ## Symptom

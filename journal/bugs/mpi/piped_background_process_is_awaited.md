@@ -1,6 +1,6 @@
 # Piped background process is awaited
 
-Class: crash or hang. Found by: developer, MPI.
+Class: crash or hang. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/piped_background_process_is_awaited.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Probe count ignores conversion
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/probe_count_ignores_conversion.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refused collective changes buffer
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/refused_collective_changes_buffer.sh`.
 
 ## Symptom

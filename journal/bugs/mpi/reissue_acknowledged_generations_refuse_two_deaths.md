@@ -1,6 +1,6 @@
 # Reissue acknowledged generations refuse two deaths
 
-Class: other. Found by: tester, MPI and text outputs.
+Class: other. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/reissue_acknowledged_generations_refuse_two_deaths.sh`.
 
 ## Symptom

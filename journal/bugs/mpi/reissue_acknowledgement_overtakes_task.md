@@ -1,6 +1,6 @@
 # Reissue acknowledgement overtakes task
 
-Class: crash or hang. Found by: tester, clients and connectors.
+Class: crash or hang. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/reissue_acknowledgement_overtakes_task.sh`.
 
 ## Symptom

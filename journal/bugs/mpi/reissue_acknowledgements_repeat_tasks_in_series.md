@@ -1,6 +1,6 @@
 # Reissue acknowledgements repeat tasks in series
 
-Class: other. Found by: tester, MPI and text outputs.
+Class: other. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/reissue_acknowledgements_repeat_tasks_in_series.sh`.
 
 ## Symptom

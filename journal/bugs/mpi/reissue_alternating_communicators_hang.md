@@ -1,6 +1,6 @@
 # Reissue alternating communicators hang
 
-Class: crash or hang. Found by: tester, clients and formats.
+Class: crash or hang. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/reissue_alternating_communicators_hang.sh`.
 
 ## Symptom

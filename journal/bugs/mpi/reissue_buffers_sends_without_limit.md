@@ -1,6 +1,6 @@
 # Reissue buffers sends without limit
 
-Class: other. Found by: developer, MPI.
+Class: other. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_buffers_sends_without_limit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue count after generations is lost
 
-Class: wrong answer. Found by: tester, MPI and text outputs.
+Class: wrong answer. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/reissue_count_after_generations_is_lost.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue count beyond archive is lost
 
-Class: wrong answer. Found by: developer, MPI.
+Class: wrong answer. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_count_beyond_archive_is_lost.sh`.
 
 ## Symptom

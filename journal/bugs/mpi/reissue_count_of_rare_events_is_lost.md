@@ -1,6 +1,6 @@
 # Reissue count of rare events is lost
 
-Class: wrong answer. Found by: tester, clients and formats.
+Class: wrong answer. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/reissue_count_of_rare_events_is_lost.sh`.
 
 ## Symptom

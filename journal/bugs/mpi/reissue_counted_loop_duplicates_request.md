@@ -1,6 +1,6 @@
 # Reissue counted loop duplicates request
 
-Class: other. Found by: tester, clients (K59).
+Class: other. Found by: a trial (clients (K59)).
 Test: `MessageBeforeAFillerDoesNotDuplicateARequest` in `src/mpi/reissue/replay_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue counted loop hangs
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_counted_loop_hangs.sh`.
 
 ## Symptom

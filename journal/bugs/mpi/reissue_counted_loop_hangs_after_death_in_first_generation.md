@@ -1,6 +1,6 @@
 # Reissue counted loop hangs after death in first generation
 
-Class: crash or hang. Found by: tester, clients and formats.
+Class: crash or hang. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/reissue_counted_loop_hangs_after_death_in_first_generation.sh`.
 
 ## Symptom

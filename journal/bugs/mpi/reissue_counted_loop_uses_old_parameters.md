@@ -1,6 +1,6 @@
 # Reissue counted loop uses old parameters
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_counted_loop_uses_old_parameters.sh`.
 
 ## Symptom

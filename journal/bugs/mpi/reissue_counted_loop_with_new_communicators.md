@@ -1,6 +1,6 @@
 # Reissue counted loop with new communicators
 
-Class: crash or hang. Found by: tester, plain use.
+Class: crash or hang. Found by: a trial (plain use).
 Test: `tests/cases/bugs/mpi/reissue_counted_loop_with_new_communicators.sh`.
 
 ## Symptom

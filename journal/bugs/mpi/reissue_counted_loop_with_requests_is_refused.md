@@ -1,6 +1,6 @@
 # Reissue counted loop with requests is refused
 
-Class: other. Found by: developer, MPI, with the random task farms of the tester of interfaces.
+Class: other. Found by: work on the code (MPI, with the random task farms of the tester of interfaces).
 Test: `RequestThatPrecedesAGapIsNoSurplus` and `TaskAfterAStopValueOvertakesItsParameters` in `src/mpi/reissue/replay_test.cc`.
 
 ## Symptom

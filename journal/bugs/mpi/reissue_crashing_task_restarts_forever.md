@@ -1,6 +1,6 @@
 # Reissue crashing task restarts forever
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_crashing_task_restarts_forever.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue deadlocks when all tasks are sent first
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_deadlocks_when_all_tasks_are_sent_first.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue drops acknowledged setup
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/mpi/reissue_drops_acknowledged_setup.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue drops setup of later tasks
 
-Class: wrong answer. Found by: developer, MPI (K32).
+Class: wrong answer. Found by: work on the code (MPI (K32)).
 Test: `tests/cases/bugs/mpi/reissue_drops_setup_of_later_tasks.sh`.
 
 ## Symptom

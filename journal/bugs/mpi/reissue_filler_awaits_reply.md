@@ -1,6 +1,6 @@
 # Reissue filler awaits reply
 
-Class: crash or hang. Found by: developer, MPI.
+Class: crash or hang. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_filler_awaits_reply.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue first task uses old parameters
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/reissue_first_task_uses_old_parameters.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue host losses count as attempts
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/mpi/reissue_host_losses_count_as_attempts.sh`.
 
 ## Symptom

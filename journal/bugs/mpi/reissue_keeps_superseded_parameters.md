@@ -1,6 +1,6 @@
 # Reissue keeps superseded parameters
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_keeps_superseded_parameters.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue leak fails complete replay
 
-Class: other. Found by: tester, MPI replays.
+Class: other. Found by: a trial (MPI replays).
 Test: `tests/cases/bugs/mpi/reissue_leak_fails_complete_replay.sh`.
 
 ## Symptom

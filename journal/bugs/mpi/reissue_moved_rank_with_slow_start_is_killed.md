@@ -1,6 +1,6 @@
 # Reissue moved rank with slow start is killed
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_moved_rank_with_slow_start_is_killed.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue poll after last task repeats all tasks
 
-Class: other. Found by: tester, MPI and text outputs.
+Class: other. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/mpi/reissue_poll_after_last_task_repeats_all_tasks.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue poll beyond archive hangs
 
-Class: crash or hang. Found by: developer, MPI.
+Class: crash or hang. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_poll_beyond_archive_hangs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue polled wildcard acknowledgement hangs
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_polled_wildcard_acknowledgement_hangs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue polling loop with new communicators
 
-Class: crash or hang. Found by: developer, MPI.
+Class: crash or hang. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_polling_loop_with_new_communicators.sh`.
 
 ## Symptom

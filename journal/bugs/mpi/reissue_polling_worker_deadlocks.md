@@ -1,6 +1,6 @@
 # Reissue polling worker deadlocks
 
-Class: crash or hang. Found by: tester, MPI.
+Class: crash or hang. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_polling_worker_deadlocks.sh`.
 
 ## Symptom

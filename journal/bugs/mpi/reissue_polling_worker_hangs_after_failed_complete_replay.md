@@ -1,6 +1,6 @@
 # Reissue polling worker hangs after failed complete replay
 
-Class: crash or hang. Found by: tester, last repairs.
+Class: crash or hang. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/mpi/reissue_polling_worker_hangs_after_failed_complete_replay.sh`.
 
 ## Symptom

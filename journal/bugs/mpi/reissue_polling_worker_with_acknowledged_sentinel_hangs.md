@@ -1,6 +1,6 @@
 # Reissue polling worker with acknowledged sentinel hangs
 
-Class: crash or hang. Found by: tester, clients and formats.
+Class: crash or hang. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/mpi/reissue_polling_worker_with_acknowledged_sentinel_hangs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue polling worker with late parameters hangs
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_polling_worker_with_late_parameters_hangs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue probed acknowledgement hangs
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_probed_acknowledgement_hangs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue refuses acknowledged optional result
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_refuses_acknowledged_optional_result.sh`.
 
 ## Symptom

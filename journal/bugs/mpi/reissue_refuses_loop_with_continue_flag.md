@@ -1,6 +1,6 @@
 # Reissue refuses loop with continue flag
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/reissue_refuses_loop_with_continue_flag.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue refuses requests in generations
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_refuses_requests_in_generations.sh`.
 
 ## Symptom

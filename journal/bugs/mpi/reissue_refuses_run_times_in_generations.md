@@ -1,6 +1,6 @@
 # Reissue refuses run times in generations
 
-Class: other. Found by: tester, plain use.
+Class: other. Found by: a trial (plain use).
 Test: `tests/cases/bugs/mpi/reissue_refuses_run_times_in_generations.sh`.
 
 ## Symptom

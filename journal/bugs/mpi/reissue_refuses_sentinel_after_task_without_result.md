@@ -1,6 +1,6 @@
 # Reissue refuses sentinel after task without result
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_refuses_sentinel_after_task_without_result.sh`.
 
 ## Symptom

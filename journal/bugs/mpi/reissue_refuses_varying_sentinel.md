@@ -1,6 +1,6 @@
 # Reissue refuses varying sentinel
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/mpi/reissue_refuses_varying_sentinel.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue removed host files end job
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/mpi/reissue_removed_host_files_end_job.sh`.
 
 ## Symptom

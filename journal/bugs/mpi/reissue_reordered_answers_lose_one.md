@@ -1,6 +1,6 @@
 # Reissue reordered answers lose one
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_reordered_answers_lose_one.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue replay delivers later input early
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_replay_delivers_later_input_early.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue report after probed stop
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_report_after_probed_stop.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue report before barrier is used
 
-Class: other. Found by: developer, MPI.
+Class: other. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_report_before_barrier_is_used.sh`.
 
 ## Symptom

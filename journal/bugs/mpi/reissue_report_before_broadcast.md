@@ -1,6 +1,6 @@
 # Reissue report before broadcast
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_report_before_broadcast.sh`.
 
 ## Symptom

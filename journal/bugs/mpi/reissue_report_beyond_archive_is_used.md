@@ -1,6 +1,6 @@
 # Reissue report beyond archive is used
 
-Class: wrong answer. Found by: developer, MPI.
+Class: wrong answer. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_report_beyond_archive_is_used.sh`.
 
 ## Symptom

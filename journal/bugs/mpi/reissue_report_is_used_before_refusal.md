@@ -1,6 +1,6 @@
 # Reissue report is used before refusal
 
-Class: other. Found by: developer, MPI.
+Class: other. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/reissue_report_is_used_before_refusal.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue restart repeats every answered task
 
-Class: other. Found by: tester, MPI.
+Class: other. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/reissue_restart_repeats_every_answered_task.sh`.
 
 ## Symptom

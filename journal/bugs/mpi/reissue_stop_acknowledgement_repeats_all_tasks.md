@@ -1,6 +1,6 @@
 # Reissue stop acknowledgement repeats all tasks
 
-Class: other. Found by: tester, MPI replays.
+Class: other. Found by: a trial (MPI replays).
 Test: `tests/cases/bugs/mpi/reissue_stop_acknowledgement_repeats_all_tasks.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue superseded parameters orphan reply
 
-Class: wrong answer. Found by: tester, plain use.
+Class: wrong answer. Found by: a trial (plain use).
 Test: `tests/cases/bugs/mpi/reissue_superseded_parameters_orphan_reply.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Reissue testany never gets filler
 
-Class: crash or hang. Found by: tester, clients and connectors.
+Class: crash or hang. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/mpi/reissue_testany_never_gets_filler.sh`.
 
 ## Symptom

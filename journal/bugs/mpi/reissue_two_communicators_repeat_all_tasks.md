@@ -1,6 +1,6 @@
 # Reissue two communicators repeat all tasks
 
-Class: other. Found by: tester, MPI replays.
+Class: other. Found by: a trial (MPI replays).
 Test: `tests/cases/bugs/mpi/reissue_two_communicators_repeat_all_tasks.sh`.
 
 ## Symptom

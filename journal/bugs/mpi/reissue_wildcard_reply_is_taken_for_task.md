@@ -1,6 +1,6 @@
 # Reissue wildcard reply is taken for task
 
-Class: wrong answer. Found by: developer, MPI.
+Class: wrong answer. Found by: work on the code (MPI).
 Test: `tests/test_mpi_reissue_protocols.py`, and `PossibleReplyFollowsTheResultThatPrecededIt` in `src/mpi/reissue/replay_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Repeated node receives from stopped run
 
-Class: wrong answer. Found by: developer, MPI.
+Class: wrong answer. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/repeated_node_receives_from_stopped_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Repeated node reissue uses old worker
 
-Class: crash or hang. Found by: tester, MPI replays.
+Class: crash or hang. Found by: a trial (MPI replays).
 Test: `tests/cases/bugs/mpi/repeated_node_reissue_uses_old_worker.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Repeated run receives from cancelled run
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/repeated_run_receives_from_cancelled_run.sh`.
 
 ## Symptom

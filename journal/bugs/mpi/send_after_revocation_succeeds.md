@@ -1,6 +1,6 @@
 # Send after revocation succeeds
 
-Class: other. Found by: developer, MPI (K35).
+Class: other. Found by: work on the code (MPI (K35)).
 Test: the scenario `crossing_send` of `tests/programs/mpi/failures.c`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unpack of other width is unchecked
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/unpack_of_other_width_is_unchecked.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unpack refuses own bytes
 
-Class: other. Found by: developer, MPI.
+Class: other. Found by: work on the code (MPI).
 Test: `tests/cases/bugs/mpi/unpack_refuses_own_bytes.sh`.
 
 ## Symptom

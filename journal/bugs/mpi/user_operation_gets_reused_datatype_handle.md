@@ -1,6 +1,6 @@
 # User operation gets reused datatype handle
 
-Class: wrong answer. Found by: tester, MPI.
+Class: wrong answer. Found by: a trial (MPI).
 Test: `tests/cases/bugs/mpi/user_operation_gets_reused_datatype_handle.sh`.
 
 ## Symptom

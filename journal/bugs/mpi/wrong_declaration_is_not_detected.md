@@ -1,6 +1,6 @@
 # Wrong declaration is not detected
 
-Class: wrong answer. Found by: developer, MPI (K33, K34).
+Class: wrong answer. Found by: work on the code (MPI (K33, K34)).
 Test: `test_misuse_ends_the_job_and_names_the_call` in `tests/test_mpi_reissue.py` and `tests/programs/mpi/opaque_bytes.c`
 show the refusals under the default settings.
 

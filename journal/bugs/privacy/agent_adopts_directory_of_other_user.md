@@ -1,6 +1,6 @@
 # Agent adopts directory of other user
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/agent_adopts_directory_of_other_user.sh`.
 
 ## Symptom

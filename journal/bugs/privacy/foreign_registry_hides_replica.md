@@ -1,6 +1,6 @@
 # Foreign registry hides replica
 
-Class: other. Found by: tester, shared hosts.
+Class: other. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/foreign_registry_hides_replica.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Idle connections block status server
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/idle_connections_block_status_server.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Mpi job reports no lost site
 
-Class: other. Found by: tester, shared hosts.
+Class: other. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/mpi_job_reports_no_lost_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Private input is copied readable
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/private_input_is_copied_readable.sh`.
 
 ## Symptom

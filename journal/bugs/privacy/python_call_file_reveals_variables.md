@@ -1,6 +1,6 @@
 # Python call file reveals variables
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/python_call_file_reveals_variables.sh`.
 
 ## Symptom

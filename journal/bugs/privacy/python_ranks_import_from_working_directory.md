@@ -1,6 +1,6 @@
 # Python ranks import from working directory
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/python_ranks_import_from_working_directory.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Python summary writes beside other output
 
-Class: other. Found by: tester, shared hosts.
+Class: other. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/python_summary_writes_beside_other_output.sh`.
 
 ## Symptom

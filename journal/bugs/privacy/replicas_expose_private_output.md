@@ -1,6 +1,6 @@
 # Replicas expose private output
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/replicas_expose_private_output.sh`.
 
 ## Symptom

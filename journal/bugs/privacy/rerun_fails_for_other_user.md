@@ -1,6 +1,6 @@
 # Rerun fails for other user
 
-Class: other. Found by: tester, shared hosts.
+Class: other. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/rerun_fails_for_other_user.sh`.
 
 ## Symptom

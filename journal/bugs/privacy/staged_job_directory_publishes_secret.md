@@ -1,6 +1,6 @@
 # Staged job directory publishes secret
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/staged_job_directory_publishes_secret.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Status calls moved job interrupted
 
-Class: wrong answer. Found by: tester, shared hosts.
+Class: wrong answer. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/status_calls_moved_job_interrupted.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Status prints escape sequences
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/status_prints_escape_sequences.sh`.
 
 ## Symptom

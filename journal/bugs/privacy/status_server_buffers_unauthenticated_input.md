@@ -1,6 +1,6 @@
 # Status server buffers unauthenticated input
 
-Class: security. Found by: tester, shared hosts.
+Class: security. Found by: a trial (shared hosts).
 Test: `tests/cases/bugs/privacy/status_server_buffers_unauthenticated_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Accept changes gives other functions results
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/accept_changes_gives_other_functions_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Appended long units lose compiled setting
 
-Class: wrong answer. Found by: tester, MPI and text outputs.
+Class: wrong answer. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/python/appended_long_units_lose_compiled_setting.sh`.
 
 ## Symptom

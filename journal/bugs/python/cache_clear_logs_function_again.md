@@ -1,6 +1,6 @@
 # Cache clear logs function again
 
-Class: other. Found by: tester, rebuilds and Python fixes.
+Class: other. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/cache_clear_logs_function_again.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cache clear of static method misses workers
 
-Class: wrong answer. Found by: tester, rebuilds and Python fixes.
+Class: wrong answer. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/cache_clear_of_static_method_misses_workers.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cache of library call discards checkpoint
 
-Class: lost data. Found by: developer, clients.
+Class: lost data. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/cache_of_library_call_discards_checkpoint.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cache with invalidation skips worker setup
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/cache_with_invalidation_skips_worker_setup.sh`.
 
 ## Symptom

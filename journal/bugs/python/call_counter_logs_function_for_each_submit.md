@@ -1,6 +1,6 @@
 # Call counter logs function for each submit
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/call_counter_logs_function_for_each_submit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cancel succeeds for executed call
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/cancel_succeeds_for_executed_call.sh`.
 
 ## Symptom

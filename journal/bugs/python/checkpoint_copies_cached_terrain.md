@@ -1,6 +1,6 @@
 # Checkpoint copies cached terrain
 
-Class: other. Found by: tester, Python and MPI fixes.
+Class: other. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/checkpoint_copies_cached_terrain.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint detaches class from globals
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/checkpoint_detaches_class_from_globals.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint detaches part of global object
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/checkpoint_detaches_part_of_global_object.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpoint restores setup flag of dead worker
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/checkpoint_restores_setup_flag_of_dead_worker.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Checkpointed function loses its globals
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/checkpointed_function_loses_its_globals.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Closure container setting does not travel
 
-Class: wrong answer. Found by: developer, Python client.
+Class: wrong answer. Found by: work on the code (Python client).
 Test: `tests/cases/bugs/python/closure_container_setting_does_not_travel.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom

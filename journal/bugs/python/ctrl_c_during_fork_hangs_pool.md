@@ -1,6 +1,6 @@
 # Ctrl c during fork hangs pool
 
-Class: crash or hang. Found by: tester, Python client.
+Class: crash or hang. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/ctrl_c_during_fork_hangs_pool.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Ctrl c under asyncio keeps job
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/ctrl_c_under_asyncio_keeps_job.sh`.
 
 ## Symptom

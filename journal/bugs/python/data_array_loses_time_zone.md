@@ -1,6 +1,6 @@
 # Data array loses time zone
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/data_array_loses_time_zone.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Data array rows lose labels
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/data_array_rows_lose_labels.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Dataclass default keeps imported object
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/dataclass_default_keeps_imported_object.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Dated frame with text column fails
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/dated_frame_with_text_column_fails.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorated module function has frozen globals
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/decorated_module_function_has_frozen_globals.sh`.
 
 ## Symptom

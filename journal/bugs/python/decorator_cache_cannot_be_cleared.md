@@ -1,6 +1,6 @@
 # Decorator cache cannot be cleared
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/decorator_cache_cannot_be_cleared.sh`.
 
 ## Symptom

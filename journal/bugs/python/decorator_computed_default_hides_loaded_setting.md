@@ -1,6 +1,6 @@
 # Decorator computed default hides loaded setting
 
-Class: wrong answer. Found by: developer, clients.
+Class: wrong answer. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/decorator_computed_default_hides_loaded_setting.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorator default hides setting
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/decorator_default_hides_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom

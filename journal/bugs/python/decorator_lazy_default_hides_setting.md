@@ -1,6 +1,6 @@
 # Decorator lazy default hides setting
 
-Class: wrong answer. Found by: developer, clients.
+Class: wrong answer. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/decorator_lazy_default_hides_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorator list option is dropped
 
-Class: wrong answer. Found by: tester, Python and MPI fixes.
+Class: wrong answer. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/decorator_list_option_is_dropped.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorator loses callable setting
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/decorator_loses_callable_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom

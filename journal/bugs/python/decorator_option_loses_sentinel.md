@@ -1,6 +1,6 @@
 # Decorator option loses sentinel
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/decorator_option_loses_sentinel.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorator parses unrelated package
 
-Class: other. Found by: tester, rebuilds and Python fixes.
+Class: other. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/decorator_parses_unrelated_package.sh`.
 
 ## Symptom

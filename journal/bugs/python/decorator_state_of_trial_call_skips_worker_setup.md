@@ -1,6 +1,6 @@
 # Decorator state of trial call skips worker setup
 
-Class: wrong answer. Found by: tester, rebuilds and Python fixes.
+Class: wrong answer. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/decorator_state_of_trial_call_skips_worker_setup.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Decorator statistic reset refuses resume
 
-Class: other. Found by: tester, rebuilds and Python fixes.
+Class: other. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/decorator_statistic_reset_refuses_resume.sh`.
 
 ## Symptom

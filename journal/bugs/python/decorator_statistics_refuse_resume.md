@@ -1,6 +1,6 @@
 # Decorator statistics refuse resume
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/decorator_statistics_refuse_resume.sh`.
 
 ## Symptom

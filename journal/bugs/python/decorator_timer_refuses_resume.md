@@ -1,6 +1,6 @@
 # Decorator timer refuses resume
 
-Class: other. Found by: tester, Python and MPI fixes.
+Class: other. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/decorator_timer_refuses_resume.sh`.
 
 ## Symptom

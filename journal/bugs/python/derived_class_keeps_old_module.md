@@ -1,6 +1,6 @@
 # Derived class keeps old module
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/derived_class_keeps_old_module.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Dictionary key is taken for module variable
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/dictionary_key_is_taken_for_module_variable.sh`.
 
 ## Symptom

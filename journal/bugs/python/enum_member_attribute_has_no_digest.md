@@ -1,6 +1,6 @@
 # Enum member attribute has no digest
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/enum_member_attribute_has_no_digest.sh`.
 
 ## Symptom

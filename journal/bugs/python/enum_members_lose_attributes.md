@@ -1,6 +1,6 @@
 # Enum members lose attributes
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/enum_members_lose_attributes.sh`.
 
 ## Symptom

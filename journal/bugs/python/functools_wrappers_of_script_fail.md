@@ -1,6 +1,6 @@
 # Functools wrappers of script fail
 
-Class: other. Found by: tester, bindings.
+Class: other. Found by: a trial (bindings).
 Test: `test_generic_function_and_attribute_of_a_cached_one_reach_the_workers` in `tests/python/test_python_pickling.py`.
 
 ## Symptom

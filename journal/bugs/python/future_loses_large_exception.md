@@ -1,6 +1,6 @@
 # Future loses large exception
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/future_loses_large_exception.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Growing cache forks for each submit
 
-Class: crash or hang. Found by: tester, clients and connectors.
+Class: crash or hang. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/growing_cache_forks_for_each_submit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Hasattr after call loses variable
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/hasattr_after_call_loses_variable.sh`.
 
 ## Symptom

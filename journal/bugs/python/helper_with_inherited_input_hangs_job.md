@@ -1,6 +1,6 @@
 # Helper with inherited input hangs job
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/helper_with_inherited_input_hangs_job.sh`.
 
 ## Symptom

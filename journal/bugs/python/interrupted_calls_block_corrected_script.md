@@ -1,6 +1,6 @@
 # Interrupted calls block corrected script
 
-Class: crash or hang. Found by: tester, Python client.
+Class: crash or hang. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/interrupted_calls_block_corrected_script.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Late duplicate stops pool with changing file
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/late_duplicate_stops_pool_with_changing_file.sh`.
 
 ## Symptom

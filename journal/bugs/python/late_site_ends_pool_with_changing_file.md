@@ -1,6 +1,6 @@
 # Late site ends pool with changing file
 
-Class: other. Found by: tester, users' scripts.
+Class: other. Found by: a trial (users' scripts).
 Test: `tests/cases/bugs/python/late_site_ends_pool_with_changing_file.sh`, a race: 6 of 15 runs failed without the fix, and
 none of 12 with it.
 

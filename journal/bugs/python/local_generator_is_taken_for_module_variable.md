@@ -1,6 +1,6 @@
 # Local generator is taken for module variable
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/local_generator_is_taken_for_module_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Long unit with random outcome is refused
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/long_unit_with_random_outcome_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Many input files slow pool
 
-Class: other. Found by: tester, Python and MPI fixes.
+Class: other. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/many_input_files_slow_pool.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Map fails documented result types
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/map_fails_documented_result_types.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Memo dictionary discards checkpoint
 
-Class: lost data. Found by: tester, clients.
+Class: lost data. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/memo_dictionary_discards_checkpoint.sh`.
 
 ## Symptom

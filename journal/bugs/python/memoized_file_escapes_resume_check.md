@@ -1,6 +1,6 @@
 # Memoized file escapes resume check
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/memoized_file_escapes_resume_check.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Memoized memory map is refused
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/memoized_memory_map_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Missing duration fails unit
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/missing_duration_fails_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Module cached settings do not travel
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/module_cached_settings_do_not_travel.sh`.
 
 ## Symptom

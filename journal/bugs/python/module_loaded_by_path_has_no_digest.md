@@ -1,6 +1,6 @@
 # Module loaded by path has no digest
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/module_loaded_by_path_has_no_digest.sh`.
 
 ## Symptom

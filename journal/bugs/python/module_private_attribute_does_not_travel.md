@@ -1,6 +1,6 @@
 # Module private attribute does not travel
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/module_private_attribute_does_not_travel.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Module repeats relative chdir
 
-Class: other. Found by: tester, bindings.
+Class: other. Found by: a trial (bindings).
 Test: `tests/cases/bugs/python/module_repeats_relative_chdir.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Named tuple base keeps imported default
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/named_tuple_base_keeps_imported_default.sh`.
 
 ## Symptom

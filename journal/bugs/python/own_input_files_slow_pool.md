@@ -1,6 +1,6 @@
 # Own input files slow pool
 
-Class: other. Found by: tester, site checks and histories.
+Class: other. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/python/own_input_files_slow_pool.sh`.
 
 ## Symptom

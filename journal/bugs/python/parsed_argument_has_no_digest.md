@@ -1,6 +1,6 @@
 # Parsed argument has no digest
 
-Class: wrong answer. Found by: developer, Python client.
+Class: wrong answer. Found by: work on the code (Python client).
 Test: `tests/cases/bugs/python/parsed_argument_has_no_digest.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool accepts differing site while data file changes
 
-Class: wrong answer. Found by: tester, last repairs.
+Class: wrong answer. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/python/pool_accepts_differing_site_while_data_file_changes.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool accepts site without variable of later function
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_accepts_site_without_variable_of_later_function.sh`.
 
 ## Symptom

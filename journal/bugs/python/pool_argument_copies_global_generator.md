@@ -1,6 +1,6 @@
 # Pool argument copies global generator
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/pool_argument_copies_global_generator.sh`.
 
 ## Symptom

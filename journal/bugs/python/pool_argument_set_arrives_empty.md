@@ -1,6 +1,6 @@
 # Pool argument set arrives empty
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/pool_argument_set_arrives_empty.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool fails long mixed list
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_fails_long_mixed_list.sh`.
 
 ## Symptom

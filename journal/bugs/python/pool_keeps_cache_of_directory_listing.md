@@ -1,6 +1,6 @@
 # Pool keeps cache of directory listing
 
-Class: wrong answer. Found by: tester, users' scripts.
+Class: wrong answer. Found by: a trial (users' scripts).
 Test: `tests/cases/bugs/python/pool_keeps_cache_of_directory_listing.sh`, and `tests/python/test_python_caches.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool keeps cache of file from earlier stage
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/python/pool_keeps_cache_of_file_from_earlier_stage.sh`.
 
 ## Symptom

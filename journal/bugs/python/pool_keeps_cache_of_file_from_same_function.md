@@ -1,6 +1,6 @@
 # Pool keeps cache of file from same function
 
-Class: wrong answer. Found by: tester, users' scripts.
+Class: wrong answer. Found by: a trial (users' scripts).
 Test: `tests/cases/bugs/python/pool_keeps_cache_of_file_from_same_function.sh`, and `tests/python/test_python_caches.py`.
 
 ## Symptom

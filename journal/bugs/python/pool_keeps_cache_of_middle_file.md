@@ -1,6 +1,6 @@
 # Pool keeps cache of middle file
 
-Class: wrong answer. Found by: tester, Python and MPI fixes.
+Class: wrong answer. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/pool_keeps_cache_of_middle_file.sh`.
 
 ## Symptom

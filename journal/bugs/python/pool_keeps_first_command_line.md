@@ -1,6 +1,6 @@
 # Pool keeps first command line
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_keeps_first_command_line.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool keeps reverted environment variable
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_keeps_reverted_environment_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool map narrows series items
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/pool_map_narrows_series_items.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool map returns during second execution
 
-Class: wrong answer. Found by: tester, replicas and scheduling.
+Class: wrong answer. Found by: a trial (replicas and scheduling).
 Test: `tests/cases/bugs/python/pool_map_returns_during_second_execution.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool misses base class change
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_misses_base_class_change.sh`.
 
 ## Symptom

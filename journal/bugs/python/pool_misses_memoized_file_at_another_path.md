@@ -1,6 +1,6 @@
 # Pool misses memoized file at another path
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_misses_memoized_file_at_another_path.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool recompute keeps results of edited file
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_recompute_keeps_results_of_edited_file.sh`.
 
 ## Symptom

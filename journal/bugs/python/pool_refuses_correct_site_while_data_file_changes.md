@@ -1,6 +1,6 @@
 # Pool refuses correct site while data file changes
 
-Class: other. Found by: tester, last repairs.
+Class: other. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/python/pool_refuses_correct_site_while_data_file_changes.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool refuses site for unused outdated file
 
-Class: false refusal. Found by: developer.
+Class: false refusal. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_refuses_site_for_unused_outdated_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool resume accepts changed variable of later function
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_resume_accepts_changed_variable_of_later_function.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool resume mixes variable of added function
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_resume_mixes_variable_of_added_function.sh`.
 
 ## Symptom

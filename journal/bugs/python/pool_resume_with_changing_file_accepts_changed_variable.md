@@ -1,6 +1,6 @@
 # Pool resume with changing file accepts changed variable
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_resume_with_changing_file_accepts_changed_variable.sh`.
 
 ## Symptom

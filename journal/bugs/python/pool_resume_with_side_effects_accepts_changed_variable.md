@@ -1,6 +1,6 @@
 # Pool resume with side effects accepts changed variable
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_resume_with_side_effects_accepts_changed_variable.sh`.
 
 ## Symptom

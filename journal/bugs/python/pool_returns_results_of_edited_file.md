@@ -1,6 +1,6 @@
 # Pool returns results of edited file
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/pool_returns_results_of_edited_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool stage cannot read previous stage
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/python/pool_stage_cannot_read_previous_stage.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool with changing file cannot resume from other shell
 
-Class: other. Found by: tester, users' scripts.
+Class: other. Found by: a trial (users' scripts).
 Test: `tests/cases/bugs/python/pool_with_changing_file_cannot_resume_from_other_shell.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Pool with many files accepts outdated site
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_with_many_files_accepts_outdated_site.sh`.
 
 ## Symptom

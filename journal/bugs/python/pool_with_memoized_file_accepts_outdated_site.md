@@ -1,6 +1,6 @@
 # Pool with memoized file accepts outdated site
 
-Class: wrong answer. Found by: developer.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/python/pool_with_memoized_file_accepts_outdated_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Property default is overwritten
 
-Class: wrong answer. Found by: tester, bindings.
+Class: wrong answer. Found by: a trial (bindings).
 Test: `test_default_of_a_property_survives_the_assignment_of_its_alias` in `tests/python/test_python_state.py`.
 
 ## Symptom

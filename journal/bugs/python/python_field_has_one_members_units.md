@@ -1,6 +1,6 @@
 # Python field has one members units
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/python_field_has_one_members_units.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Python map on wiped origin recomputes job
 
-Class: lost data. Found by: tester, known bugs.
+Class: lost data. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/python/python_map_on_wiped_origin_recomputes_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Python partial results give no warning
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/python_partial_results_give_no_warning.sh`.
 
 ## Symptom

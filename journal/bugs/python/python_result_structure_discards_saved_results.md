@@ -1,6 +1,6 @@
 # Python result structure discards saved results
 
-Class: lost data. Found by: tester, known bugs.
+Class: lost data. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/python/python_result_structure_discards_saved_results.sh`.
 
 ## Symptom

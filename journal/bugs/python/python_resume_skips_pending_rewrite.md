@@ -1,6 +1,6 @@
 # Python resume skips pending rewrite
 
-Class: lost data. Found by: tester, replicas and scheduling.
+Class: lost data. Found by: a trial (replicas and scheduling).
 Test: `tests/cases/bugs/python/python_resume_skips_pending_rewrite.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Python units option relabels duration
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/python_units_option_relabels_duration.sh`.
 
 ## Symptom

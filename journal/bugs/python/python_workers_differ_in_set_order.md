@@ -1,6 +1,6 @@
 # Python workers differ in set order
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/python/python_workers_differ_in_set_order.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Read only series discards checkpoint
 
-Class: lost data. Found by: tester, clients.
+Class: lost data. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/read_only_series_discards_checkpoint.sh`.
 
 ## Symptom

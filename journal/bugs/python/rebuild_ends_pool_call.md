@@ -1,6 +1,6 @@
 # Rebuild ends pool call
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/python/rebuild_ends_pool_call.sh`.
 
 ## Symptom

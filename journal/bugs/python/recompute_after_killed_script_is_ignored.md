@@ -1,6 +1,6 @@
 # Recompute after killed script is ignored
 
-Class: wrong answer. Found by: tester, users' scripts.
+Class: wrong answer. Found by: a trial (users' scripts).
 Test: `tests/cases/bugs/python/recompute_after_killed_script_is_ignored.sh`, and `tests/python/test_python_scripts.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute ignores changed variable
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/recompute_ignores_changed_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute ignores closure variable
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/recompute_ignores_closure_variable.sh`.
 
 ## Symptom

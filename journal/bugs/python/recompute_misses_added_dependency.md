@@ -1,6 +1,6 @@
 # Recompute misses added dependency
 
-Class: wrong answer. Found by: developer, Python client.
+Class: wrong answer. Found by: work on the code (Python client).
 Test: `test_recompute_notices_a_dependency_that_is_only_added` in `tests/python/test_python_state.py`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute reads old items with new type
 
-Class: lost data. Found by: tester, Python client.
+Class: lost data. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/recompute_reads_old_items_with_new_type.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute with new field fails every unit
 
-Class: lost data. Found by: tester, Python client.
+Class: lost data. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/recompute_with_new_field_fails_every_unit.sh`.
 
 ## Symptom

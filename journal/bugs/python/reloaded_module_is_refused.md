@@ -1,6 +1,6 @@
 # Reloaded module is refused
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/reloaded_module_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Repeated cell refused by own pool
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/repeated_cell_refused_by_own_pool.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Repeated script does not match its calls
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/repeated_script_does_not_match_its_calls.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Restored cache detaches work array
 
-Class: wrong answer. Found by: tester, Python and MPI fixes.
+Class: wrong answer. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/restored_cache_detaches_work_array.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Returned function loses variable of module helper
 
-Class: wrong answer. Found by: tester, clients.
+Class: wrong answer. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/returned_function_loses_variable_of_module_helper.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Returned functions share first rows globals
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/returned_functions_share_first_rows_globals.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Returned object loses variable of method
 
-Class: wrong answer. Found by: developer, clients.
+Class: wrong answer. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/returned_object_loses_variable_of_method.sh`.
 
 ## Symptom

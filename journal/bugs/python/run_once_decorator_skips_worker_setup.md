@@ -1,6 +1,6 @@
 # Run once decorator skips worker setup
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/run_once_decorator_skips_worker_setup.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Saved series cannot be decoded
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/saved_series_cannot_be_decoded.sh`.
 
 ## Symptom

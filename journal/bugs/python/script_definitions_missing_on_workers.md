@@ -1,6 +1,6 @@
 # Script definitions missing on workers
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/script_definitions_missing_on_workers.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Second script swaps pool results
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/second_script_swaps_pool_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Second script withdraws live calls
 
-Class: crash or hang. Found by: tester, Python client.
+Class: crash or hang. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/second_script_withdraws_live_calls.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Self check refuses random outcome
 
-Class: other. Found by: tester, Python client.
+Class: other. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/self_check_refuses_random_outcome.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Set order in result is refused
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/python/set_order_in_result_is_refused.sh`.
 
 ## Symptom

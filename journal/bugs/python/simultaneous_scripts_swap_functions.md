@@ -1,6 +1,6 @@
 # Simultaneous scripts swap functions
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/simultaneous_scripts_swap_functions.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slow pool call loses later compiled setting
 
-Class: wrong answer. Found by: developer, review of the journal.
+Class: wrong answer. Found by: work on the code (review of the journal).
 Test: `tests/cases/bugs/python/slow_pool_call_loses_later_compiled_setting.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slow python units lose compiled setting
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/python/slow_python_units_lose_compiled_setting.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slow python units lose later compiled setting
 
-Class: wrong answer. Found by: developer, review of the journal.
+Class: wrong answer. Found by: work on the code (review of the journal).
 Test: `tests/cases/bugs/python/slow_python_units_lose_later_compiled_setting.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Submit skips check of shared
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/submit_skips_check_of_shared.sh`.
 
 ## Symptom

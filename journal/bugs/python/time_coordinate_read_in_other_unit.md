@@ -1,6 +1,6 @@
 # Time coordinate read in other unit
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/time_coordinate_read_in_other_unit.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unseeded integer of long unit is refused
 
-Class: other. Found by: developer, agreement.
+Class: other. Found by: work on the code (agreement).
 Test: `tests/cases/bugs/python/unseeded_integer_of_long_unit_is_refused.sh`.
 
 ## Symptom

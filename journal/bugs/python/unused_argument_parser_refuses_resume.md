@@ -1,6 +1,6 @@
 # Unused argument parser refuses resume
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/unused_argument_parser_refuses_resume.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded pool checks files before each unit
 
-Class: other. Found by: developer, clients.
+Class: other. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/upgraded_pool_checks_files_before_each_unit.sh`.
 
 ## Symptom

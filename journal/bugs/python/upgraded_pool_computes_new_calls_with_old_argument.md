@@ -1,6 +1,6 @@
 # Upgraded pool computes new calls with old argument
 
-Class: wrong answer. Found by: tester, rebuilds and Python fixes.
+Class: wrong answer. Found by: a trial (rebuilds and Python fixes).
 Test: `tests/cases/bugs/python/upgraded_pool_computes_new_calls_with_old_argument.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded pool copies global generator
 
-Class: wrong answer. Found by: developer, clients.
+Class: wrong answer. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/upgraded_pool_copies_global_generator.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded pool ignores argument of second function
 
-Class: wrong answer. Found by: tester, Python and MPI fixes.
+Class: wrong answer. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/upgraded_pool_ignores_argument_of_second_function.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded pool swaps results of equal calls
 
-Class: wrong answer. Found by: tester, Python and MPI fixes.
+Class: wrong answer. Found by: a trial (Python and MPI fixes).
 Test: `tests/cases/bugs/python/upgraded_pool_swaps_results_of_equal_calls.sh`.
 
 ## Symptom

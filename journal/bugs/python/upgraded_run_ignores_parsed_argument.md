@@ -1,6 +1,6 @@
 # Upgraded run ignores parsed argument
 
-Class: wrong answer. Found by: developer, clients.
+Class: wrong answer. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/upgraded_run_ignores_parsed_argument.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded run is refused on wiped origin
 
-Class: other. Found by: developer, Python client.
+Class: other. Found by: work on the code (Python client).
 Test: `test_run_with_legacy_digests_resumes_on_an_empty_disk` in `tests/python/test_python_takeover.py`.
 
 ## Symptom

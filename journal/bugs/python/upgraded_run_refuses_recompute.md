@@ -1,6 +1,6 @@
 # Upgraded run refuses recompute
 
-Class: other. Found by: developer, clients.
+Class: other. Found by: work on the code (clients).
 Test: `tests/cases/bugs/python/upgraded_run_refuses_recompute.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Worker keeps reverted class attribute
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/worker_keeps_reverted_class_attribute.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Worker restarts in changed directory
 
-Class: crash or hang. Found by: tester, clients and connectors.
+Class: crash or hang. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/worker_restarts_in_changed_directory.sh`.
 
 ## Symptom

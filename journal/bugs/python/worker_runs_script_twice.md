@@ -1,6 +1,6 @@
 # Worker runs script twice
 
-Class: crash or hang. Found by: tester, clients and connectors.
+Class: crash or hang. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/worker_runs_script_twice.sh`.
 
 ## Symptom

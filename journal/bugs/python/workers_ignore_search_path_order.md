@@ -1,6 +1,6 @@
 # Workers ignore search path order
 
-Class: wrong answer. Found by: tester, Python client.
+Class: wrong answer. Found by: a trial (Python client).
 Test: `tests/cases/bugs/python/workers_ignore_search_path_order.sh`.
 
 ## Symptom

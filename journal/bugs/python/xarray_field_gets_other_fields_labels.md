@@ -1,6 +1,6 @@
 # Xarray field gets other fields labels
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/python/xarray_field_gets_other_fields_labels.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Changed units block export
 
-Class: other. Found by: tester, clients and connectors.
+Class: other. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/results/changed_units_block_export.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Extract overwrites file named stdout
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/results/extract_overwrites_file_named_stdout.sh`.
 
 ## Symptom
 
-Promise: E7, extract restores the saved files.
+Promise: extract restores the saved files.
 
 Expected: a saved file that the model names "stdout" is restored, or the conflict is refused.
 

@@ -1,11 +1,11 @@
 # Netcdf export fails for non latin names
 
-Class: other. Found by: tester, file formats.
+Class: other. Found by: a trial (file formats).
 Test: `tests/cases/bugs/results/netcdf_export_fails_for_non_latin_names.sh`.
 
 ## Symptom
 
-Promise: E3, names that collide are exported without loss.
+Promise: names that collide are exported without loss.
 
 Expected: a table with 30 Chinese column names of three characters is exported to NetCDF.
 

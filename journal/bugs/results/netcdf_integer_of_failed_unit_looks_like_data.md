@@ -1,6 +1,6 @@
 # Netcdf integer of failed unit looks like data
 
-Class: wrong answer. Found by: tester, known bugs.
+Class: wrong answer. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/results/netcdf_integer_of_failed_unit_looks_like_data.sh`.
 
 ## Symptom

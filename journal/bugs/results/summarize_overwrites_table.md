@@ -1,6 +1,6 @@
 # Summarize overwrites table
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/results/summarize_overwrites_table.sh`.
 
 ## Symptom

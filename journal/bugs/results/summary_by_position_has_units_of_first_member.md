@@ -1,6 +1,6 @@
 # Summary by position has units of first member
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `test_summary_of_different_units_has_no_units` in `tests/test_export_selection.py`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Summary by position mixes rows
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/results/summary_by_position_mixes_rows.sh`.
 
 ## Symptom
 
-Promise: E6, --by-position combines the elements of members by their position.
+Promise: --by-position combines the elements of members by their position.
 
 Expected: for flow(gauge, time), where one member has fewer time steps, each statistic has values of one gauge, or the
 summary is refused.

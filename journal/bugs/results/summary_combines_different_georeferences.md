@@ -1,11 +1,11 @@
 # Summary combines different georeferences
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/results/summary_combines_different_georeferences.sh`.
 
 ## Symptom
 
-Promise: E6, summarize refuses members with different coordinates unless --by-position is given.
+Promise: summarize refuses members with different coordinates unless --by-position is given.
 
 Expected: grids in different places are refused.
 

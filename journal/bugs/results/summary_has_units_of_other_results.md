@@ -1,11 +1,11 @@
 # Summary has units of other results
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/results/summary_has_units_of_other_results.sh`.
 
 ## Symptom
 
-Promise: E6 and I14, a summary has the units and coordinates of its members; R4, --recompute discards all results.
+Promise: a summary has the units and coordinates of its members; --recompute discards all results.
 
 Expected: the units in a summary or an export are those of the results that it contains.
 

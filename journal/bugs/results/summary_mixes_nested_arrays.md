@@ -1,6 +1,6 @@
 # Summary mixes nested arrays
 
-Class: wrong answer. Found by: tester, clients and connectors.
+Class: wrong answer. Found by: a trial (clients and connectors).
 Test: `tests/cases/bugs/results/summary_mixes_nested_arrays.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Time series refuses members that agree
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/results/time_series_refuses_members_that_agree.sh`.
 
 ## Symptom

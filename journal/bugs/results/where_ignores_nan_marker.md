@@ -1,6 +1,6 @@
 # Where ignores nan marker
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/results/where_ignores_nan_marker.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Where keeps missing values
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/results/where_keeps_missing_values.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Accept changes refuses changed variable
 
-Class: other. Found by: tester, site checks.
+Class: other. Found by: a trial (site checks).
 Test: `tests/cases/bugs/revisions/accept_changes_refuses_changed_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Added check discards results after takeover
 
-Class: lost data. Found by: tester, result log and takeover.
+Class: lost data. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/revisions/added_check_discards_results_after_takeover.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Added check lacks its own program
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/added_check_lacks_its_own_program.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Added check reads base file
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/added_check_reads_base_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Added check skips limited units
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/added_check_skips_limited_units.sh`.
 
 ## Symptom

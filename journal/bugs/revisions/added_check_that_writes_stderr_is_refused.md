@@ -1,6 +1,6 @@
 # Added check that writes stderr is refused
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/revisions/added_check_that_writes_stderr_is_refused.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Added check with warning rejects results
 
-Class: other. Found by: tester, file formats.
+Class: other. Found by: a trial (file formats).
 Test: `tests/cases/bugs/revisions/added_check_with_warning_rejects_results.sh`.
 
 ## Symptom
 
-Promise: I15, a check that is added on a resume applies to the saved results; only those that do not pass are computed
+Promise: a check that is added on a resume applies to the saved results; only those that do not pass are computed
 again.
 
 Expected: a check that exits with status 0 passes on saved results, as it does in a new run, or the message names its

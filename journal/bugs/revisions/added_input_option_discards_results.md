@@ -1,6 +1,6 @@
 # Added input option discards results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/added_input_option_discards_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Append prevents copy of missing results
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/append_prevents_copy_of_missing_results.sh`.
 
 ## Symptom

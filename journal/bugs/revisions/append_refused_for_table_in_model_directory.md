@@ -1,6 +1,6 @@
 # Append refused for table in model directory
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/append_refused_for_table_in_model_directory.sh`.
 
 ## Symptom

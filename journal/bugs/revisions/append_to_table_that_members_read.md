@@ -1,6 +1,6 @@
 # Append to table that members read
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code (members).
 Test: `tests/cases/bugs/revisions/append_to_table_that_members_read.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Appended members at other site read old table
 
-Class: wrong answer. Found by: tester, audit of fixes.
+Class: wrong answer. Found by: a trial (audit of fixes).
 Test: `tests/cases/bugs/revisions/appended_members_at_other_site_read_old_table.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Appended real rewrites saved rows
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/appended_real_rewrites_saved_rows.sh`.
 
 ## Symptom

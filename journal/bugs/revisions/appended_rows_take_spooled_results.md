@@ -1,6 +1,6 @@
 # Appended rows take spooled results
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/appended_rows_take_spooled_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Appended rows with new input are refused
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/revisions/appended_rows_with_new_input_are_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Changed command hides changed cell file
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/changed_command_hides_changed_cell_file.sh`.
 
 ## Symptom

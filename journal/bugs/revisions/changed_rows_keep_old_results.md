@@ -1,6 +1,6 @@
 # Changed rows keep old results
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/changed_rows_keep_old_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Chmod of member input blocks append
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/revisions/chmod_of_member_input_blocks_append.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Clean build loses versioned library of child
 
-Class: other. Found by: tester, scripts.
+Class: other. Found by: a trial (scripts).
 Test: `tests/cases/bugs/revisions/clean_build_loses_versioned_library_of_child.sh`.
 
 ## Symptom

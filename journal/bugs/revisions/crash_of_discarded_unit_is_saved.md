@@ -1,6 +1,6 @@
 # Crash of discarded unit is saved
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/revisions/crash_of_discarded_unit_is_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Discarded units keep workers
 
-Class: crash or hang. Found by: tester, sites and checkpoints.
+Class: crash or hang. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/revisions/discarded_units_keep_workers.sh`.
 
 ## Symptom

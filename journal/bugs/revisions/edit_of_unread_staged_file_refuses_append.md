@@ -1,6 +1,6 @@
 # Edit of unread staged file refuses append
 
-Class: other. Found by: tester, fixes of member files.
+Class: other. Found by: a trial (fixes of member files).
 Test: `tests/cases/bugs/revisions/edit_of_unread_staged_file_refuses_append.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Editor backup refuses live append
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/editor_backup_refuses_live_append.sh`.
 
 ## Symptom

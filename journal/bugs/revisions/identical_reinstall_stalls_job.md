@@ -1,6 +1,6 @@
 # Identical reinstall stalls job
 
-Class: other. Found by: tester, backups and rebuilds.
+Class: other. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/revisions/identical_reinstall_stalls_job.sh`.
 
 ## Symptom

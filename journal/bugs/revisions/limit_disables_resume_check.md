@@ -1,6 +1,6 @@
 # Limit disables resume check
 
-Class: wrong answer. Found by: tester, recovery.
+Class: wrong answer. Found by: a trial (recovery).
 Test: `tests/cases/bugs/revisions/limit_disables_resume_check.sh`.
 
 ## Symptom

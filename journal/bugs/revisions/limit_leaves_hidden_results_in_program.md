@@ -1,6 +1,6 @@
 # Limit leaves hidden results in program
 
-Class: wrong answer. Found by: tester, core.
+Class: wrong answer. Found by: a trial (core).
 Test: `tests/cases/bugs/revisions/limit_leaves_hidden_results_in_program.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Limit leaves proportional counts
 
-Class: other. Found by: tester, status page.
+Class: other. Found by: a trial (status page).
 Test: `tests/test_status_page.py`, `test_site_counts_after_a_limit_are_exact`.
 
 ## Symptom

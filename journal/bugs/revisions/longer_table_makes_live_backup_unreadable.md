@@ -1,6 +1,6 @@
 # Longer table makes live backup unreadable
 
-Class: lost data. Found by: tester, backups and rebuilds.
+Class: lost data. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/revisions/longer_table_makes_live_backup_unreadable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Lost table file skips added check
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/lost_table_file_skips_added_check.sh`.
 
 ## Symptom

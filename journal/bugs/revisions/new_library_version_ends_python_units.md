@@ -1,6 +1,6 @@
 # New library version ends python units
 
-Class: other. Found by: tester, rebuilds.
+Class: other. Found by: a trial (rebuilds).
 Test: `tests/cases/bugs/revisions/new_library_version_ends_python_units.sh`.
 
 ## Symptom

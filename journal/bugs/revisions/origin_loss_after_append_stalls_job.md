@@ -1,6 +1,6 @@
 # Origin loss after append stalls job
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Tests: `tests/cases/bugs/revisions/origin_loss_after_append_stalls_job.sh` and `origin_loss_during_append_stalls_job.sh`.
 
 ## Symptom

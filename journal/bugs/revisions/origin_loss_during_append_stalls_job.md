@@ -1,6 +1,6 @@
 # Origin loss during append stalls job
 
-Class: crash or hang. Found by: developer, takeover.
+Class: crash or hang. Found by: work on the code (takeover).
 Test: `tests/cases/bugs/revisions/origin_loss_during_append_stalls_job.sh`.
 
 The origin is lost while the replicas copy the files of appended rows. The cause, the fix and its cost are those of

@@ -1,6 +1,6 @@
 # Raised limit leaves state complete
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/revisions/raised_limit_leaves_state_complete.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Raised limit repeats member with side effects
 
-Class: wrong answer. Found by: tester, client histories.
+Class: wrong answer. Found by: a trial (client histories).
 Test: `tests/cases/bugs/revisions/raised_limit_repeats_member_with_side_effects.sh`.
 
 ## Symptom

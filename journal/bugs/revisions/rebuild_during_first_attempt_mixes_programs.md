@@ -1,6 +1,6 @@
 # Rebuild during first attempt mixes programs
 
-Class: wrong answer. Found by: tester, recovery.
+Class: wrong answer. Found by: a trial (recovery).
 Test: `tests/cases/bugs/revisions/rebuild_during_first_attempt_mixes_programs.sh`.
 
 ## Symptom

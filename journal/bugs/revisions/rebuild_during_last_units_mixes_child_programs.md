@@ -1,6 +1,6 @@
 # Rebuild during last units mixes child programs
 
-Class: wrong answer. Found by: tester, recovery.
+Class: wrong answer. Found by: a trial (recovery).
 Test: `tests/cases/bugs/revisions/rebuild_during_last_units_mixes_child_programs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rebuild ends python job
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/revisions/rebuild_ends_python_job.sh`.
 
 ## Symptom

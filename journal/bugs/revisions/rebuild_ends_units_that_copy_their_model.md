@@ -1,6 +1,6 @@
 # Rebuild ends units that copy their model
 
-Class: other. Found by: tester, scripts.
+Class: other. Found by: a trial (scripts).
 Test: `tests/cases/bugs/revisions/rebuild_ends_units_that_copy_their_model.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rebuild mixes old and new child programs
 
-Class: wrong answer. Found by: tester, staging and side effects.
+Class: wrong answer. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/revisions/rebuild_mixes_old_and_new_child_programs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rebuild mixes old and new member programs
 
-Class: wrong answer. Found by: developer, review of pinned code.
+Class: wrong answer. Found by: work on the code (review of pinned code).
 Test: `tests/cases/bugs/revisions/rebuild_mixes_old_and_new_member_programs.sh`.
 
 ## Symptom

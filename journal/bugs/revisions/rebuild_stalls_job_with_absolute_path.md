@@ -1,6 +1,6 @@
 # Rebuild stalls job with absolute path
 
-Class: crash or hang. Found by: tester, files of members.
+Class: crash or hang. Found by: a trial (files of members).
 Test: `tests/cases/bugs/revisions/rebuild_stalls_job_with_absolute_path.sh`.
 
 ## Symptom

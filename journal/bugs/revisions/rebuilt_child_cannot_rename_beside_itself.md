@@ -1,6 +1,6 @@
 # Rebuilt child cannot rename beside itself
 
-Class: other. Found by: tester, staging and side effects.
+Class: other. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/revisions/rebuilt_child_cannot_rename_beside_itself.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute keeps failed attempts
 
-Class: other. Found by: tester, core.
+Class: other. Found by: a trial (core).
 Test: `tests/cases/bugs/revisions/recompute_keeps_failed_attempts.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute keeps old results
 
-Class: wrong answer. Found by: tester, files of members.
+Class: wrong answer. Found by: a trial (files of members).
 Test: `tests/cases/bugs/revisions/recompute_keeps_old_results.sh`.
 
 ## Symptom

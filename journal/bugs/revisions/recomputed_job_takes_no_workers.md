@@ -1,6 +1,6 @@
 # Recomputed job takes no workers
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/recomputed_job_takes_no_workers.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refused append keeps rows after edit of read file
 
-Class: other. Found by: tester, site checks.
+Class: other. Found by: a trial (site checks).
 Test: `tests/cases/bugs/revisions/refused_append_keeps_rows_after_edit_of_read_file.sh`.
 
 ## Symptom

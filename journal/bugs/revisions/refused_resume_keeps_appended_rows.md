@@ -1,6 +1,6 @@
 # Refused resume keeps appended rows
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/refused_resume_keeps_appended_rows.sh`.
 
 ## Symptom

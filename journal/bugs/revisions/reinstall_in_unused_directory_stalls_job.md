@@ -1,6 +1,6 @@
 # Reinstall in unused directory stalls job
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/revisions/reinstall_in_unused_directory_stalls_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Removed child program is not found by shell
 
-Class: crash or hang. Found by: tester, staging and side effects.
+Class: crash or hang. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/revisions/removed_child_program_is_not_found_by_shell.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Renamed module fails child interpreter
 
-Class: other. Found by: tester, scripts.
+Class: other. Found by: a trial (scripts).
 Test: `tests/cases/bugs/revisions/renamed_module_fails_child_interpreter.sh`.
 
 ## Symptom

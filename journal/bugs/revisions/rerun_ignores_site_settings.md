@@ -1,6 +1,6 @@
 # Rerun ignores site settings
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/rerun_ignores_site_settings.sh`.
 
 ## Symptom

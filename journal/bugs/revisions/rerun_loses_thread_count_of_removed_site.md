@@ -1,6 +1,6 @@
 # Rerun loses thread count of removed site
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/rerun_loses_thread_count_of_removed_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rerun misses used output named by link
 
-Class: other. Found by: developer, members.
+Class: other. Found by: work on the code (members).
 Test: `tests/cases/bugs/revisions/rerun_misses_used_output_named_by_link.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rerun rejects copied shared input
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/rerun_rejects_copied_shared_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rerun site needs sent program
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/rerun_site_needs_sent_program.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Restored build is mixed with refused child copy
 
-Class: wrong answer. Found by: tester, rebuilds.
+Class: wrong answer. Found by: a trial (rebuilds).
 Test: `tests/cases/bugs/revisions/restored_build_is_mixed_with_refused_child_copy.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Restored build is mixed with refused copy
 
-Class: wrong answer. Found by: developer, review of pinned code.
+Class: wrong answer. Found by: work on the code (review of pinned code).
 Test: `tests/cases/bugs/revisions/restored_build_is_mixed_with_refused_copy.sh`.
 
 ## Symptom

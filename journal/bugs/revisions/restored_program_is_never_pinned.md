@@ -1,6 +1,6 @@
 # Restored program is never pinned
 
-Class: other. Found by: tester, rebuilds.
+Class: other. Found by: a trial (rebuilds).
 Test: `tests/cases/bugs/revisions/restored_program_is_never_pinned.sh`.
 
 ## Symptom

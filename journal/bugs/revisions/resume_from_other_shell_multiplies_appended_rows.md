@@ -1,6 +1,6 @@
 # Resume from other shell multiplies appended rows
 
-Class: wrong answer. Found by: tester, site checks.
+Class: wrong answer. Found by: a trial (site checks).
 Test: `tests/cases/bugs/revisions/resume_from_other_shell_multiplies_appended_rows.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Retry after input edit fails member
 
-Class: other. Found by: developer, master.
+Class: other. Found by: work on the code (master).
 Test: `tests/cases/bugs/revisions/retry_after_input_edit_fails_member.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Retry calls handle result twice
 
-Class: wrong answer. Found by: tester, sites and checkpoints.
+Class: wrong answer. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/revisions/retry_calls_handle_result_twice.sh`.
 
 ## Symptom

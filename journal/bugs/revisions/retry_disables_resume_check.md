@@ -1,6 +1,6 @@
 # Retry disables resume check
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/retry_disables_resume_check.sh`.
 
 ## Symptom

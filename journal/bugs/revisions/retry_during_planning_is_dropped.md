@@ -1,6 +1,6 @@
 # Retry during planning is dropped
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/retry_during_planning_is_dropped.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Retry ignores corrected member file
 
-Class: other. Found by: tester, files of members.
+Class: other. Found by: a trial (files of members).
 Test: `tests/cases/bugs/revisions/retry_ignores_corrected_member_file.sh`.
 
 ## Symptom

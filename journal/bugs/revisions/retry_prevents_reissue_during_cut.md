@@ -1,6 +1,6 @@
 # Retry prevents reissue during cut
 
-Class: other. Found by: tester, sites and checkpoints.
+Class: other. Found by: a trial (sites and checkpoints).
 Test: `tests/cases/bugs/revisions/retry_prevents_reissue_during_cut.sh`.
 
 ## Symptom

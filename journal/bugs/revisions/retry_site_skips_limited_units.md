@@ -1,6 +1,6 @@
 # Retry site skips limited units
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/retry_site_skips_limited_units.sh`.
 
 ## Symptom

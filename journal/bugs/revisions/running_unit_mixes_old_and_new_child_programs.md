@@ -1,6 +1,6 @@
 # Running unit mixes old and new child programs
 
-Class: wrong answer. Found by: developer, review of pinned code.
+Class: wrong answer. Found by: work on the code (review of pinned code).
 Test: `tests/cases/bugs/revisions/running_unit_mixes_old_and_new_child_programs.sh`.
 
 ## Symptom

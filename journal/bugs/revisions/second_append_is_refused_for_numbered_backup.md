@@ -1,6 +1,6 @@
 # Second append is refused for numbered backup
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/second_append_is_refused_for_numbered_backup.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Second rebuild mixes old and new programs
 
-Class: wrong answer. Found by: tester, recovery.
+Class: wrong answer. Found by: a trial (recovery).
 Test: `tests/cases/bugs/revisions/second_rebuild_mixes_old_and_new_programs.sh`.
 
 ## Symptom

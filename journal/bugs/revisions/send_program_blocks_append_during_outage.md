@@ -1,6 +1,6 @@
 # Send program blocks append during outage
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/revisions/send_program_blocks_append_during_outage.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Spooled results use up accept changes
 
-Class: other. Found by: tester, client histories.
+Class: other. Found by: a trial (client histories).
 Test: `tests/cases/bugs/revisions/spooled_results_use_up_accept_changes.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Takeovers recompute saved results
 
-Class: lost data. Found by: developer, host history 30085 (K71).
+Class: lost data. Found by: work on the code (host history 30085 (K71)).
 Test: `ContextCheckerTest.ResumeSavesResultsOnlyAfterItsVerdict`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unfinished copy mixes child programs
 
-Class: wrong answer. Found by: developer, review of pinned code.
+Class: wrong answer. Found by: work on the code (review of pinned code).
 Test: `tests/cases/bugs/revisions/unfinished_copy_mixes_child_programs.sh`.
 
 ## Symptom

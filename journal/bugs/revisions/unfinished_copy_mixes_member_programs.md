@@ -1,6 +1,6 @@
 # Unfinished copy mixes member programs
 
-Class: wrong answer. Found by: developer, review of pinned code.
+Class: wrong answer. Found by: work on the code (review of pinned code).
 Test: `tests/cases/bugs/revisions/unfinished_copy_mixes_member_programs.sh`.
 
 ## Symptom

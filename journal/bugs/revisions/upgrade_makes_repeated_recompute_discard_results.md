@@ -1,6 +1,6 @@
 # Upgrade makes repeated recompute discard results
 
-Class: lost data. Found by: tester, revisions and the site check.
+Class: lost data. Found by: a trial (revisions and the site check).
 Test: `test_recompute_discards_a_first_revision_only_if_the_option_is_new` in `tests/test_released_state.py`.
 
 ## Symptom

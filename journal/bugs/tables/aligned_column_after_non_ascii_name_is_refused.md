@@ -1,6 +1,6 @@
 # Aligned column after non ascii name is refused
 
-Class: other. Found by: tester, clients and formats.
+Class: other. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/tables/aligned_column_after_non_ascii_name_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Aligned column is refused as ambiguous
 
-Class: other. Found by: tester, staging and side effects.
+Class: other. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/tables/aligned_column_is_refused_as_ambiguous.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Bare exponent fails with column and shape
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/bare_exponent_fails_with_column_and_shape.sh`.
 
 ## Symptom

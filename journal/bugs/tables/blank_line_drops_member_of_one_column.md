@@ -1,6 +1,6 @@
 # Blank line drops member of one column
 
-Class: wrong answer (K30). Found by: developer, formats.
+Class: wrong answer (K30). Found by: work on the code (formats).
 Test: `src/table/input/parser/table_parser_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Blocks with different headers are joined
 
-Class: wrong answer. Found by: tester, formats.
+Class: wrong answer. Found by: a trial (formats).
 Test: `BlocksAreJoinedOnlyUnderEqualHeaders` in `src/table/output/text/text_reader_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Brackets in cell select other output
 
-Class: wrong answer. Found by: tester, formats.
+Class: wrong answer. Found by: a trial (formats).
 Test: `test_brackets_in_a_cell_are_no_wildcard` in `tests/test_table_formats.py`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Check reads tail of discarded stdout
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/check_reads_tail_of_discarded_stdout.sh`.
 
 ## Symptom
 
-Promise: I11, an attempt fails if --check fails, and the check reads the member's standard output.
+Promise: an attempt fails if --check fails, and the check reads the member's standard output.
 
 Expected: with --discard-stdout, the check still reads the whole standard output, or the options are refused.
 

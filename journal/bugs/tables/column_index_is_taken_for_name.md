@@ -1,6 +1,6 @@
 # Column index is taken for name
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/column_index_is_taken_for_name.sh`.
 
 ## Symptom

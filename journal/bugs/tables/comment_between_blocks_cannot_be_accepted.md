@@ -1,6 +1,6 @@
 # Comment between blocks cannot be accepted
 
-Class: other. Found by: tester, adoption and text outputs.
+Class: other. Found by: a trial (adoption and text outputs).
 Test: `tests/cases/bugs/tables/comment_between_blocks_cannot_be_accepted.sh`.
 
 ## Symptom

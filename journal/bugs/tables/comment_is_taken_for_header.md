@@ -1,11 +1,11 @@
 # Comment is taken for header
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/comment_is_taken_for_header.sh`.
 
 ## Symptom
 
-Promise: I1 and I13, comments and titles are skipped, and ambiguous text is refused.
+Promise: comments and titles are skipped, and ambiguous text is refused.
 
 Expected: a comment that mentions a column's name does not change which column is read.
 

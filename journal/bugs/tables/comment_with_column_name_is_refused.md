@@ -1,6 +1,6 @@
 # Comment with column name is refused
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/tables/comment_with_column_name_is_refused.sh`.
 
 ## Symptom

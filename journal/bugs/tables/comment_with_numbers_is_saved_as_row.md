@@ -1,6 +1,6 @@
 # Comment with numbers is saved as row
 
-Class: wrong answer. Found by: tester, clients and formats.
+Class: wrong answer. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/tables/comment_with_numbers_is_saved_as_row.sh`.
 
 ## Symptom

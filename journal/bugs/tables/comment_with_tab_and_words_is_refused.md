@@ -1,6 +1,6 @@
 # Comment with tab and words is refused
 
-Class: other. Found by: tester, last repairs.
+Class: other. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/tables/comment_with_tab_and_words_is_refused.sh`.
 
 ## Symptom

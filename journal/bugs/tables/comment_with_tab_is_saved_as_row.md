@@ -1,6 +1,6 @@
 # Comment with tab is saved as row
 
-Class: wrong answer. Found by: tester, MPI and text outputs.
+Class: wrong answer. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/tables/comment_with_tab_is_saved_as_row.sh`.
 
 ## Symptom

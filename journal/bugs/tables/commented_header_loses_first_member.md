@@ -1,6 +1,6 @@
 # Commented header loses first member
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/commented_header_loses_first_member.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Csv of other width is reshaped
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/csv_of_other_width_is_reshaped.sh`.
 
 ## Symptom
 
-Promise: I11, an attempt fails if an output has the wrong shape.
+Promise: an attempt fails if an output has the wrong shape.
 
 Expected: a CSV file with four cells in every row fails shape=Nx3, and one of 3 rows and 2 columns fails shape=2x3, as a
 .npy file does.

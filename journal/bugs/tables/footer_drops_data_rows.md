@@ -1,11 +1,11 @@
 # Footer drops data rows
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/footer_drops_data_rows.sh`.
 
 ## Symptom
 
-Promise: I13 and docs/table-outputs.md, `skip` and `footer` are the numbers of lines to ignore at the start and end.
+Promise: docs/table-outputs.md, `skip` and `footer` are the numbers of lines to ignore at the start and end.
 
 Expected: footer=2 ignores an empty line and the message after it, as skip=2 does at the start, or the member fails.
 

@@ -1,11 +1,11 @@
 # Geotiff projection is labelled geographic
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/geotiff_projection_is_labelled_geographic.sh`.
 
 ## Symptom
 
-Promise: I14, a GeoTIFF keeps its coordinates, and `crs` has its EPSG code.
+Promise: a GeoTIFF keeps its coordinates, and `crs` has its EPSG code.
 
 Expected: a grid in metres is exported with its own reference system, or with none.
 

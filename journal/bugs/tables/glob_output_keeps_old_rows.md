@@ -1,6 +1,6 @@
 # Glob output keeps old rows
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/tables/glob_output_keeps_old_rows.sh`.
 
 ## Symptom

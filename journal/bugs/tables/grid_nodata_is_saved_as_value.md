@@ -1,11 +1,11 @@
 # Grid nodata is saved as value
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/grid_nodata_is_saved_as_value.sh`.
 
 ## Symptom
 
-Promise: I14, GeoTIFF and ESRI ASCII grids keep their missing value.
+Promise: GeoTIFF and ESRI ASCII grids keep their missing value.
 
 Expected: a cell that GDAL takes for missing is not counted by `summarize`, or the member fails.
 

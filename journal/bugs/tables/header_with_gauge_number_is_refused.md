@@ -1,6 +1,6 @@
 # Header with gauge number is refused
 
-Class: other. Found by: tester, scripts.
+Class: other. Found by: a trial (scripts).
 Test: `tests/cases/bugs/tables/header_with_gauge_number_is_refused.sh`.
 
 ## Symptom

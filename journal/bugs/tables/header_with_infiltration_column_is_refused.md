@@ -1,6 +1,6 @@
 # Header with infiltration column is refused
 
-Class: other. Found by: tester, messages.
+Class: other. Found by: a trial (messages).
 Test: `tests/cases/bugs/tables/header_with_infiltration_column_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Header with units selects other column
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/tables/header_with_units_selects_other_column.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Integer grid masks value near nodata
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `ArrayReaderTest.EsriGridFollowsItsHeader` in `src/table/output/array_reader_test.cc`.
 
 ## Symptom

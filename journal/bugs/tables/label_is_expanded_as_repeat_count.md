@@ -1,11 +1,11 @@
 # Label is expanded as repeat count
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/label_is_expanded_as_repeat_count.sh`.
 
 ## Symptom
 
-Promise: I13, a column of a text output is read correctly, or the member fails with the key to add.
+Promise: a column of a text output is read correctly, or the member fails with the key to add.
 
 Expected: a label such as 2*CO2 is one cell of a CSV file, quoted or not.
 

@@ -1,11 +1,11 @@
 # Label with comma multiplies column
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/label_with_comma_multiplies_column.sh`.
 
 ## Symptom
 
-Promise: I13 and I3, ambiguous text is refused; I2, other cells reach the model as written.
+Promise: ambiguous text is refused; other cells reach the model as written.
 
 Expected: a column with three decimals, such as 1.234, keeps its values whatever an unused column has, or is refused.
 

@@ -1,11 +1,11 @@
 # Leading empty cell is dropped
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/leading_empty_cell_is_dropped.sh`.
 
 ## Symptom
 
-Promise: I13, an empty cell fails the member, unless `missing` gives the value to save for it.
+Promise: an empty cell fails the member, unless `missing` gives the value to save for it.
 
 Expected: an empty first cell is saved as the missing value, or the member fails.
 

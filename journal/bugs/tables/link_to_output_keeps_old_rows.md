@@ -1,6 +1,6 @@
 # Link to output keeps old rows
 
-Class: wrong answer. Found by: tester, site checks and histories.
+Class: wrong answer. Found by: a trial (site checks and histories).
 Test: `tests/cases/bugs/tables/link_to_output_keeps_old_rows.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Long argument stops table run
 
-Class: other. Found by: tester, sizes and limits.
+Class: other. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/tables/long_argument_stops_table_run.sh`.
 
 ## Symptom
 
-Promise: Z3, a table may have 100 kB cells; I4, placeholders expand in arguments and in `sh -c SCRIPT`.
+Promise: a table may have 100 kB cells; placeholders expand in arguments and in `sh -c SCRIPT`.
 
 Expected: a table run completes if an argument with a placeholder has more than 255 bytes.
 

@@ -1,11 +1,11 @@
 # Modflow header is saved as values
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/modflow_header_is_saved_as_values.sh`.
 
 ## Symptom
 
-Promise: I14, heads and concentrations of MODFLOW are read as time, layer, row and column.
+Promise: heads and concentrations of MODFLOW are read as time, layer, row and column.
 
 Expected: these files give their values, or the member fails with a message that names MODFLOW.
 

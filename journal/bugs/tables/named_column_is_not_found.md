@@ -1,11 +1,11 @@
 # Named column is not found
 
-Class: other. Found by: tester, file formats.
+Class: other. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/named_column_is_not_found.sh`.
 
 ## Symptom
 
-Promise: I13 and docs/table-outputs.md, `column` is a name in the header, and lines that start with # are ignored.
+Promise: docs/table-outputs.md, `column` is a name in the header, and lines that start with # are ignored.
 
 Expected: the column is read, or the message names the cause and the key to add.
 

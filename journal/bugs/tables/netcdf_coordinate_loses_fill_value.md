@@ -1,11 +1,11 @@
 # Netcdf coordinate loses fill value
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/netcdf_coordinate_loses_fill_value.sh`.
 
 ## Symptom
 
-Promise: I14, a NetCDF array keeps its missing value and coordinates; E3, they are exported without loss.
+Promise: a NetCDF array keeps its missing value and coordinates; they are exported without loss.
 
 Expected: a missing element of a coordinate is missing in the export, and no element gets another's value.
 

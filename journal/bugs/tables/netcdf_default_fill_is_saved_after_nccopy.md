@@ -1,11 +1,11 @@
 # Netcdf default fill is saved after nccopy
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/netcdf_default_fill_is_saved_after_nccopy.sh`.
 
 ## Symptom
 
-Promise: I14, a NetCDF array keeps its missing values.
+Promise: a NetCDF array keeps its missing values.
 
 Expected: an element with NetCDF's default fill value is missing, as ncdump and netCDF4-python show it, however the file
 is stored.

@@ -1,6 +1,6 @@
 # Netcdf descriptive valid range fails member
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/netcdf_descriptive_valid_range_fails_member.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Netcdf invalid byte becomes valid value
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/netcdf_invalid_byte_becomes_valid_value.sh`.
 
 ## Symptom

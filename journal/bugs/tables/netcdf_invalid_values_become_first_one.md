@@ -1,11 +1,11 @@
 # Netcdf invalid values become first one
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/netcdf_invalid_values_become_first_one.sh`.
 
 ## Symptom
 
-Promise: I14, values outside the valid range are missing; E1, exports have exact values.
+Promise: values outside the valid range are missing; exports have exact values.
 
 Expected: the CSV export shows such a value as it was, or as a marker that cannot be taken for a result.
 

@@ -1,11 +1,11 @@
 # Netcdf text scale factor is ignored
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/netcdf_text_scale_factor_is_ignored.sh`.
 
 ## Symptom
 
-Promise: I14, a NetCDF variable is read with its scale and offset applied.
+Promise: a NetCDF variable is read with its scale and offset applied.
 
 Expected: with scale_factor = "0.005", stored as text, the values are unpacked or the member fails.
 

@@ -1,11 +1,11 @@
 # Number sign changes member count
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/number_sign_changes_member_count.sh`.
 
 ## Symptom
 
-Promise: I1, each row is one unit, and comments are skipped; I3, an ambiguous table is refused.
+Promise: each row is one unit, and comments are skipped; an ambiguous table is refused.
 
 Expected: a row whose quoted first cell is "# 3 gauge" is a member, and a row that is commented out as #0.6,3 is none. A
 refusal is right too.

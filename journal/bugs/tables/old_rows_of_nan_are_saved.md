@@ -1,6 +1,6 @@
 # Old rows of nan are saved
 
-Class: wrong answer. Found by: tester, scripts.
+Class: wrong answer. Found by: a trial (scripts).
 Test: `tests/cases/bugs/tables/old_rows_of_nan_are_saved.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # One aligned row selects other column
 
-Class: wrong answer. Found by: tester, clients and formats.
+Class: wrong answer. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/tables/one_aligned_row_selects_other_column.sh`.
 
 ## Symptom

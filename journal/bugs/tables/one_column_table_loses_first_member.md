@@ -1,11 +1,11 @@
 # One column table loses first member
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/one_column_table_loses_first_member.sh`.
 
 ## Symptom
 
-Promise: I1, each row is one unit, numbered from 0; I3, an ambiguous table is refused.
+Promise: each row is one unit, numbered from 0; an ambiguous table is refused.
 
 Expected: a table with the header "storm" and three labels that contain a space has three members, or is refused.
 

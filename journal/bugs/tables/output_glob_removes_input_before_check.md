@@ -1,11 +1,11 @@
 # Output glob removes input before check
 
-Class: other. Found by: tester, file formats.
+Class: other. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/output_glob_removes_input_before_check.sh`.
 
 ## Symptom
 
-Promise: I11, --check runs in the scratch directory; I7, each member has the shared inputs.
+Promise: --check runs in the scratch directory; each member has the shared inputs.
 
 Expected: a check can read the shared input observed.csv, although the output glob *.csv matches its name.
 

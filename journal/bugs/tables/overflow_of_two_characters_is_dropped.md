@@ -1,6 +1,6 @@
 # Overflow of two characters is dropped
 
-Class: wrong answer. Found by: tester, MPI and text outputs.
+Class: wrong answer. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/tables/overflow_of_two_characters_is_dropped.sh`.
 
 ## Symptom

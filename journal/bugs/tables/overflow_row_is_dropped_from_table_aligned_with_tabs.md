@@ -1,6 +1,6 @@
 # Overflow row is dropped from table aligned with tabs
 
-Class: wrong answer. Found by: tester, adoption and text outputs.
+Class: wrong answer. Found by: a trial (adoption and text outputs).
 Test: `tests/cases/bugs/tables/overflow_row_is_dropped_from_table_aligned_with_tabs.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Overflow row is dropped with ragged rows
 
-Class: wrong answer. Found by: tester, last repairs.
+Class: wrong answer. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/tables/overflow_row_is_dropped_with_ragged_rows.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Overflow row is taken for comment
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/tables/overflow_row_is_taken_for_comment.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Overflow row with decimal comma is dropped
 
-Class: wrong answer. Found by: tester, clients and formats.
+Class: wrong answer. Found by: a trial (clients and formats).
 Test: `tests/cases/bugs/tables/overflow_row_with_decimal_comma_is_dropped.sh`.
 
 ## Symptom

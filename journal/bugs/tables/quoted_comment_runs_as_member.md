@@ -1,6 +1,6 @@
 # Quoted comment runs as member
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `TableParserTest.CommentNeitherAddsNorDropsAMember` in `src/table/input/parser/table_parser_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Quoted label of number signs is refused
 
-Class: other. Found by: tester, adoption and text outputs.
+Class: other. Found by: a trial (adoption and text outputs).
 Test: `tests/cases/bugs/tables/quoted_label_of_number_signs_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Quoted number sign header fails member
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `TextReaderTest.ReadsColumnByNumber` in `src/table/output/text/text_reader_test.cc`.
 
 ## Symptom

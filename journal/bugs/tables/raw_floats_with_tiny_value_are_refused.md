@@ -1,6 +1,6 @@
 # Raw floats with tiny value are refused
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: a trial (member files).
 Test: `tests/cases/bugs/tables/raw_floats_with_tiny_value_are_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Rewritten linked output keeps old rows
 
-Class: wrong answer. Found by: tester, everyday use.
+Class: wrong answer. Found by: a trial (everyday use).
 Test: `tests/cases/bugs/tables/rewritten_linked_output_keeps_old_rows.sh`.
 
 ## Symptom

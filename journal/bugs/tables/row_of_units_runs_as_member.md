@@ -1,11 +1,11 @@
 # Row of units runs as member
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/row_of_units_runs_as_member.sh`.
 
 ## Symptom
 
-Promise: I3, a table with a row of units or a repeated header is refused before anything starts.
+Promise: a table with a row of units or a repeated header is refused before anything starts.
 
 Expected: these tables are refused with exit status 2.
 

@@ -1,11 +1,11 @@
 # Rows above header are dropped
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/rows_above_header_are_dropped.sh`.
 
 ## Symptom
 
-Promise: I1, each row is one unit; I3, a malformed table is refused.
+Promise: each row is one unit; a malformed table is refused.
 
 Expected: if `sort` or `shuf` has moved the header below some rows, the table is refused, as one of numbers is.
 

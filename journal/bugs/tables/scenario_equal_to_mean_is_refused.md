@@ -1,6 +1,6 @@
 # Scenario equal to mean is refused
 
-Class: other (K60). Found by: developer, formats.
+Class: other (K60). Found by: work on the code (formats).
 Test: `KeepsScenariosThatAreNamedLikeStatistics` in `src/table/input/parser/table_parser_test.cc`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Shell option hides script
 
-Class: security. Found by: tester, file formats.
+Class: security. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/shell_option_hides_script.sh`.
 
 ## Symptom
 
-Promise: Y7, inside `sh -c`, cells with shell metacharacters are not allowed.
+Promise: inside `sh -c`, cells with shell metacharacters are not allowed.
 
 Expected: the table is refused, or the cell stays text, also if bash has an option with a value before -c.
 

@@ -1,11 +1,11 @@
 # Stated limits are refused
 
-Class: other. Found by: tester, sizes and limits.
+Class: other. Found by: a trial (sizes and limits).
 Test: `tests/cases/bugs/tables/stated_limits_are_refused.sh`.
 
 ## Symptom
 
-Promise: Z2, a shared input directory may have 100,000 files; Z5, a type may have 64 dimensions.
+Promise: a shared input directory may have 100,000 files; a type may have 64 dimensions.
 
 Expected: neither is refused.
 

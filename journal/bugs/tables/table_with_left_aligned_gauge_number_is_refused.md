@@ -1,6 +1,6 @@
 # Table with left aligned gauge number is refused
 
-Class: other. Found by: tester, last repairs.
+Class: other. Found by: a trial (last repairs).
 Test: `tests/cases/bugs/tables/table_with_left_aligned_gauge_number_is_refused.sh`.
 
 ## Symptom

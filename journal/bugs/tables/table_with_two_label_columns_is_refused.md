@@ -1,6 +1,6 @@
 # Table with two label columns is refused
 
-Class: other. Found by: tester, MPI and text outputs.
+Class: other. Found by: a trial (MPI and text outputs).
 Test: `tests/cases/bugs/tables/table_with_two_label_columns_is_refused.sh`.
 
 ## Symptom

@@ -1,11 +1,11 @@
 # Text column is rewritten in fixed field
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/text_column_is_rewritten_in_fixed_field.sh`.
 
 ## Symptom
 
-Promise: I2, --text-column passes a column on as written.
+Promise: --text-column passes a column on as written.
 
 Expected: the codes 7, 1E2 and 2.5 of a declared text column reach the model and the export unchanged.
 

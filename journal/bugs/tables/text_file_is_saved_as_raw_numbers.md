@@ -1,11 +1,11 @@
 # Text file is saved as raw numbers
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/text_file_is_saved_as_raw_numbers.sh`.
 
 ## Symptom
 
-Promise: I14 and docs/internals/tables.md, a file that is evidently text is read as raw numbers only with format=raw.
+Promise: docs/internals/tables.md, a file that is evidently text is read as raw numbers only with format=raw.
 
 Expected: a text file that is declared with --output-array and type=float fails its member, or gives its numbers.
 

@@ -1,6 +1,6 @@
 # Text with two exact readings
 
-Class: wrong answer (K27). Found by: developer, formats.
+Class: wrong answer (K27). Found by: work on the code (formats).
 Test: `DeclarationSettlesTextWithTwoExactReadings` and `CommaHasOneMeaning` in `src/table/output/text/text_reader_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Title with number is refused
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `TableParserTest.TitleMayHaveANumber` in `src/table/input/parser/table_parser_test.cc`.
 
 ## Symptom

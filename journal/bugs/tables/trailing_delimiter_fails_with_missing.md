@@ -1,6 +1,6 @@
 # Trailing delimiter fails with missing
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/trailing_delimiter_fails_with_missing.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Trailing delimiter fills truncated output
 
-Class: wrong answer. Found by: tester, fixes of parsers.
+Class: wrong answer. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/trailing_delimiter_fills_truncated_output.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Truncated fortran record in other byte order
 
-Class: wrong answer (K28). Found by: developer, formats.
+Class: wrong answer (K28). Found by: work on the code (formats).
 Test: `TruncatedFileIsNeverRawNumbers` in `src/table/output/array_reader_test.cc`.
 
 ## Symptom

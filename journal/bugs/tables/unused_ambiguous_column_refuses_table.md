@@ -1,6 +1,6 @@
 # Unused ambiguous column refuses table
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `TableParserTest.UnusedAmbiguousColumnStaysAsWritten` in `src/table/input/parser/table_parser_test.cc`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgraded run changes footer
 
-Class: wrong answer. Found by: tester, upgrades.
+Class: wrong answer. Found by: a trial (upgrades).
 Test: `tests/cases/bugs/tables/upgraded_run_changes_footer.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Wildcard output with header is refused
 
-Class: other. Found by: tester, staging and side effects.
+Class: other. Found by: a trial (staging and side effects).
 Test: `tests/cases/bugs/tables/wildcard_output_with_header_is_refused.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Wrapped rows are taken for transposition
 
-Class: other. Found by: tester, fixes of parsers.
+Class: other. Found by: a trial (fixes of parsers).
 Test: `tests/cases/bugs/tables/wrapped_rows_are_taken_for_transposition.sh`.
 
 ## Symptom

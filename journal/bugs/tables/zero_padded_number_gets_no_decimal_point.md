@@ -1,11 +1,11 @@
 # Zero padded number gets no decimal point
 
-Class: wrong answer. Found by: tester, file formats.
+Class: wrong answer. Found by: a trial (file formats).
 Test: `tests/cases/bugs/tables/zero_padded_number_gets_no_decimal_point.sh`.
 
 ## Symptom
 
-Promise: I5, a number in a PEST field gets a decimal point, because Fortran would scale it otherwise.
+Promise: a number in a PEST field gets a decimal point, because Fortran would scale it otherwise.
 
 Expected: in a column with 05, 10 and 15, the model reads 5, 10 and 15, or the table is refused.
 

@@ -1,6 +1,6 @@
 # Added host hides replicas
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/added_host_hides_replicas.sh`.
 
 ## Symptom

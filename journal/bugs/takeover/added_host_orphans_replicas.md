@@ -1,6 +1,6 @@
 # Added host orphans replicas
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/added_host_orphans_replicas.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Added hosts hide run from new disk
 
-Class: lost data. Found by: tester, core and histories.
+Class: lost data. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/takeover/added_hosts_hide_run_from_new_disk.sh`.
 
 ## Symptom

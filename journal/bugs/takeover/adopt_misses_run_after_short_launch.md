@@ -1,6 +1,6 @@
 # Adopt misses run after short launch
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/adopt_misses_run_after_short_launch.sh`.
 
 ## Symptom

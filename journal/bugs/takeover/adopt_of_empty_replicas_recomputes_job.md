@@ -1,6 +1,6 @@
 # Adopt of empty replicas recomputes job
 
-Class: lost data. Found by: tester, histories.
+Class: lost data. Found by: a trial (histories).
 Test: `tests/cases/bugs/takeover/adopt_of_empty_replicas_recomputes_job.sh`.
 
 ## Symptom

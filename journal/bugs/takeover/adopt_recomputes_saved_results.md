@@ -1,6 +1,6 @@
 # Adopt recomputes saved results
 
-Class: lost data. Found by: tester, result log and takeover.
+Class: lost data. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/adopt_recomputes_saved_results.sh`.
 
 ## Symptom

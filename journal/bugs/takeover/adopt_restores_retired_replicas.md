@@ -1,6 +1,6 @@
 # Adopt restores retired replicas
 
-Class: wrong answer. Found by: tester, replicas.
+Class: wrong answer. Found by: a trial (replicas).
 Test: `tests/cases/bugs/takeover/adopt_restores_retired_replicas.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Adopt with old and empty replicas recomputes job
 
-Class: lost data. Found by: tester, adoption and text outputs.
+Class: lost data. Found by: a trial (adoption and text outputs).
 Test: `tests/cases/bugs/takeover/adopt_with_old_and_empty_replicas_recomputes_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cancel on cut off host is lost
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/cancel_on_cut_off_host_is_lost.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Cancelled manual run is restored
 
-Class: other. Found by: tester, restarts.
+Class: other. Found by: a trial (restarts).
 Test: `tests/cases/bugs/takeover/cancelled_manual_run_is_restored.sh`.
 
 ## Symptom

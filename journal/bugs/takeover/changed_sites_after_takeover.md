@@ -1,6 +1,6 @@
 # Changed sites after takeover
 
-Class: lost data. Found by: developer, as a combination of other cases.
+Class: lost data. Found by: work on the code (as a combination of other cases).
 Test: `tests/cases/bugs/takeover/changed_sites_after_takeover.sh`.
 
 It joins the triggers of [added_host_hides_replicas](added_host_hides_replicas.md),

@@ -1,6 +1,6 @@
 # Closed terminal leaves dropped replica readable
 
-Class: wrong answer. Found by: tester, replicas.
+Class: wrong answer. Found by: a trial (replicas).
 Test: `tests/cases/bugs/takeover/closed_terminal_leaves_dropped_replica_readable.sh`.
 
 ## Symptom

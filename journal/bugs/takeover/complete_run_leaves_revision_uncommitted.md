@@ -1,6 +1,6 @@
 # Complete run leaves revision uncommitted
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/complete_run_leaves_revision_uncommitted.sh`.
 
 ## Symptom

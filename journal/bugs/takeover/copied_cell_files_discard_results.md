@@ -1,6 +1,6 @@
 # Copied cell files discard results
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copied_cell_files_discard_results.sh`.
 
 ## Symptom

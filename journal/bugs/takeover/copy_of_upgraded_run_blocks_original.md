@@ -1,6 +1,6 @@
 # Copy of upgraded run blocks original
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copy_of_upgraded_run_blocks_original.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy on other host stops original
 
-Class: other. Found by: developer, while fixing copy_on_other_host_replaces_original_results.
+Class: other. Found by: work on the code (while fixing copy_on_other_host_replaces_original_results).
 Test: `tests/cases/bugs/takeover/copy_on_other_host_stops_original.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy replaces original results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copy_replaces_original_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy replaces results at portable site
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copy_replaces_results_at_portable_site.sh`.
 
 ## Symptom

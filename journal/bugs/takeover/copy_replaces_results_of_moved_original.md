@@ -1,6 +1,6 @@
 # Copy replaces results of moved original
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copy_replaces_results_of_moved_original.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Copy with own job directory loses secret
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/copy_with_own_job_directory_loses_secret.sh`.
 
 ## Symptom

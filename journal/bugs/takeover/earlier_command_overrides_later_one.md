@@ -1,6 +1,6 @@
 # Earlier command overrides later one
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/earlier_command_overrides_later_one.sh`.
 
 ## Symptom

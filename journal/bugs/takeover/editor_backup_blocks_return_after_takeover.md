@@ -1,6 +1,6 @@
 # Editor backup blocks return after takeover
 
-Class: other. Found by: tester, backups and rebuilds.
+Class: other. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/takeover/editor_backup_blocks_return_after_takeover.sh`.
 
 ## Symptom

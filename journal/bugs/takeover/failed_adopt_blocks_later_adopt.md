@@ -1,6 +1,6 @@
 # Failed adopt blocks later adopt
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/failed_adopt_blocks_later_adopt.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Failed launch blocks export
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/failed_launch_blocks_export.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Failed launch makes adopt refuse only copy
 
-Class: other. Found by: tester, histories.
+Class: other. Found by: a trial (histories).
 Test: `tests/cases/bugs/takeover/failed_launch_makes_adopt_refuse_only_copy.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Follower origin blocks end
 
-Class: crash or hang. Found by: tester, result log and takeover.
+Class: crash or hang. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/follower_origin_blocks_end.sh`.
 
 ## Symptom

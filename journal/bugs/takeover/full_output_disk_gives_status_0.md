@@ -1,6 +1,6 @@
 # Full output disk gives status 0
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/full_output_disk_gives_status_0.sh`.
 
 ## Symptom

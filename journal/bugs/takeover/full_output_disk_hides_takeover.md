@@ -1,6 +1,6 @@
 # Full output disk hides takeover
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/full_output_disk_hides_takeover.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Gateway failover ignores exclusion
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/gateway_failover_ignores_exclusion.sh`.
 
 ## Symptom

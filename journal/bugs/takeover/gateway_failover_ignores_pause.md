@@ -1,6 +1,6 @@
 # Gateway failover ignores pause
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/gateway_failover_ignores_pause.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Generation id repeats after restore
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/takeover/generation_id_repeats_after_restore.sh`.
 
 ## Symptom

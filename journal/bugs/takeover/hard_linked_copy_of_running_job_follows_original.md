@@ -1,6 +1,6 @@
 # Hard linked copy of running job follows original
 
-Class: lost data. Found by: developer, result log.
+Class: lost data. Found by: work on the code (result log).
 Test: `tests/cases/bugs/takeover/hard_linked_copy_of_running_job_follows_original.sh`.
 
 ## Symptom

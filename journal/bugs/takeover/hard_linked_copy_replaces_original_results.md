@@ -1,6 +1,6 @@
 # Hard linked copy replaces original results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/hard_linked_copy_replaces_original_results.sh`.
 
 ## Symptom

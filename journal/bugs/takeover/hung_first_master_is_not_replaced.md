@@ -1,6 +1,6 @@
 # Hung first master is not replaced
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/takeover/hung_first_master_is_not_replaced.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Input polled with timeout hangs new master
 
-Class: crash or hang. Found by: developer, sites.
+Class: crash or hang. Found by: work on the code (sites).
 Test: `tests/cases/bugs/takeover/input_polled_with_timeout_hangs_new_master.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Interrupted origin marks outdated log as latest
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/interrupted_origin_marks_outdated_log_as_latest.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Lengthened commit file is never repaired
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/lengthened_commit_file_is_never_repaired.sh`.
 
 ## Symptom

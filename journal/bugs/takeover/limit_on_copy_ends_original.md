@@ -1,6 +1,6 @@
 # Limit on copy ends original
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/limit_on_copy_ends_original.sh`.
 
 ## Symptom

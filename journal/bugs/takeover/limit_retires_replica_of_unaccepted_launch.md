@@ -1,6 +1,6 @@
 # Limit retires replica of unaccepted launch
 
-Class: other. Found by: tester, replicas.
+Class: other. Found by: a trial (replicas).
 Test: `tests/cases/bugs/takeover/limit_retires_replica_of_unaccepted_launch.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Lost job directory blocks resume
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/lost_job_directory_blocks_resume.sh`.
 
 ## Symptom

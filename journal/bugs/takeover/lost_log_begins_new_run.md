@@ -1,6 +1,6 @@
 # Lost log begins new run
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/lost_log_begins_new_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Manual replicas replace restored backup
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/manual_replicas_replace_restored_backup.sh`.
 
 ## Symptom

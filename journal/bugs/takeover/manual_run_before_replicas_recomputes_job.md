@@ -1,6 +1,6 @@
 # Manual run before replicas recomputes job
 
-Class: lost data. Found by: reviewer, known issues.
+Class: lost data. Found by: a review (known issues).
 Test: `tests/cases/bugs/takeover/manual_run_before_replicas_recomputes_job.sh`.
 
 ## Symptom

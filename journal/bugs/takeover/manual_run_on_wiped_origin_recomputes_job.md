@@ -1,6 +1,6 @@
 # Manual run on wiped origin recomputes job
 
-Class: lost data. Found by: reviewer, known issues.
+Class: lost data. Found by: a review (known issues).
 Test: `tests/cases/bugs/takeover/manual_run_on_wiped_origin_recomputes_job.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Master cannot move to replica host
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/master_cannot_move_to_replica_host.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Master host hides copy on other host
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/master_host_hides_copy_on_other_host.sh`.
 
 ## Symptom

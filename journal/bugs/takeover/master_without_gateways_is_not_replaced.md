@@ -1,6 +1,6 @@
 # Master without gateways is not replaced
 
-Class: crash or hang. Found by: tester, result log and takeover.
+Class: crash or hang. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/master_without_gateways_is_not_replaced.sh`.
 
 ## Symptom

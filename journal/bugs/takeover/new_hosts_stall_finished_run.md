@@ -1,6 +1,6 @@
 # New hosts stall finished run
 
-Class: crash or hang. Found by: tester, operator tools.
+Class: crash or hang. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/new_hosts_stall_finished_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # New replica of finished run lacks table
 
-Class: other. Found by: tester, backups and rebuilds.
+Class: other. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/takeover/new_replica_of_finished_run_lacks_table.sh`.
 
 ## Symptom

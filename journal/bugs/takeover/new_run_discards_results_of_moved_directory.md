@@ -1,6 +1,6 @@
 # New run discards results of moved directory
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/new_run_discards_results_of_moved_directory.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Open input pipe refuses new master
 
-Class: other. Found by: tester, clients.
+Class: other. Found by: a trial (clients).
 Test: `tests/cases/bugs/takeover/open_input_pipe_refuses_new_master.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Origin cut off at end exits without results
 
-Class: other. Found by: tester, known bugs.
+Class: other. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/takeover/origin_cut_off_at_end_exits_without_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Output directory deletes user files
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/output_directory_deletes_user_files.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Partitioned origin reports success without results
 
-Class: lost data. Found by: developer, takeover.
+Class: lost data. Found by: work on the code (takeover).
 Test: `tests/cases/bugs/takeover/partitioned_origin_reports_success_without_results.sh`.
 
 ## Symptom

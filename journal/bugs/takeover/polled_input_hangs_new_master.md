@@ -1,6 +1,6 @@
 # Polled input hangs new master
 
-Class: crash or hang. Found by: developer, sites.
+Class: crash or hang. Found by: work on the code (sites).
 Test: `tests/cases/bugs/takeover/polled_input_hangs_new_master.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Recompute keeps old results
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/recompute_keeps_old_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refused launch retires dropped replica
 
-Class: other. Found by: developer, result log.
+Class: other. Found by: work on the code (result log).
 Test: `tests/cases/bugs/takeover/refused_launch_retires_dropped_replica.sh`.
 
 ## Symptom

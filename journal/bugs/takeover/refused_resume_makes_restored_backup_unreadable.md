@@ -1,6 +1,6 @@
 # Refused resume makes restored backup unreadable
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/refused_resume_makes_restored_backup_unreadable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refused resume overwrites restored copy
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/refused_resume_overwrites_restored_copy.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Refused resume replaces stored input
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/refused_resume_replaces_stored_input.sh`.
 
 ## Symptom

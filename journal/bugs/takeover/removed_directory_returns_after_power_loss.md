@@ -1,6 +1,6 @@
 # Removed directory returns after power loss
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/removed_directory_returns_after_power_loss.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Removed replica exports discarded results
 
-Class: wrong answer. Found by: tester, core and histories.
+Class: wrong answer. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/takeover/removed_replica_exports_discarded_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Removed site gets leases
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/removed_site_gets_leases.sh`.
 
 ## Symptom

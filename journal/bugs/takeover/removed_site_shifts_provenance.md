@@ -1,6 +1,6 @@
 # Removed site shifts provenance
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/removed_site_shifts_provenance.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Replaced replica host stays voter
 
-Class: crash or hang. Found by: tester, operator tools.
+Class: crash or hang. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/replaced_replica_host_stays_voter.sh`.
 
 ## Symptom

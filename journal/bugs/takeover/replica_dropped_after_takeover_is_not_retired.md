@@ -1,6 +1,6 @@
 # Replica dropped after takeover is not retired
 
-Class: wrong answer. Found by: tester, backups and rebuilds.
+Class: wrong answer. Found by: a trial (backups and rebuilds).
 Test: `tests/cases/bugs/takeover/replica_dropped_after_takeover_is_not_retired.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Replica exports earlier run
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/replica_exports_earlier_run.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Replica misses path with symbolic link
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/replica_misses_path_with_symbolic_link.sh`.
 
 ## Symptom

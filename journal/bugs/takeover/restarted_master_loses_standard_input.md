@@ -1,6 +1,6 @@
 # Restarted master loses standard input
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/restarted_master_loses_standard_input.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Restored backup exports replaced results
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/restored_backup_exports_replaced_results.sh`.
 
 ## Symptom

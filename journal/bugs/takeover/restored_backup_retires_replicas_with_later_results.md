@@ -1,6 +1,6 @@
 # Restored backup retires replicas with later results
 
-Class: other. Found by: tester, histories.
+Class: other. Found by: a trial (histories).
 Test: `tests/cases/bugs/takeover/restored_backup_retires_replicas_with_later_results.sh`.
 
 ## Symptom

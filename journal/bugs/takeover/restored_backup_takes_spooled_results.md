@@ -1,6 +1,6 @@
 # Restored backup takes spooled results
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/restored_backup_takes_spooled_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume after hard linked backup drops group
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/resume_after_hard_linked_backup_drops_group.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Resume disables file check
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/resume_disables_file_check.sh`.
 
 ## Symptom

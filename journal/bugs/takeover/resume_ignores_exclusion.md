@@ -1,6 +1,6 @@
 # Resume ignores exclusion
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/resume_ignores_exclusion.sh` and `test_resumed_site_starts_nothing_before_it_hears_the_master`.
 
 ## Symptom

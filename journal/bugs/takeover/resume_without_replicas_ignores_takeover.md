@@ -1,6 +1,6 @@
 # Resume without replicas ignores takeover
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/resume_without_replicas_ignores_takeover.sh`.
 
 ## Symptom

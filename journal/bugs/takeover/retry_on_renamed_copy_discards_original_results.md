@@ -1,6 +1,6 @@
 # Retry on renamed copy discards original results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/retry_on_renamed_copy_discards_original_results.sh`.
 
 ## Symptom

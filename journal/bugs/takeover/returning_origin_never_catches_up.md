@@ -1,6 +1,6 @@
 # Returning origin never catches up
 
-Class: crash or hang. Found by: tester, core and histories.
+Class: crash or hang. Found by: a trial (core and histories).
 Test: `tests/cases/bugs/takeover/returning_origin_never_catches_up.sh`.
 
 ## Symptom

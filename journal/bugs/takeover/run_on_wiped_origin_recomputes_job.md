@@ -1,6 +1,6 @@
 # Run on wiped origin recomputes job
 
-Class: lost data. Found by: tester, known bugs.
+Class: lost data. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/takeover/run_on_wiped_origin_recomputes_job.sh`.
 
 ## Symptom

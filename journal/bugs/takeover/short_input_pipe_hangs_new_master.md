@@ -1,6 +1,6 @@
 # Short input pipe hangs new master
 
-Class: crash or hang. Found by: tester, clients.
+Class: crash or hang. Found by: a trial (clients).
 Test: `tests/cases/bugs/takeover/short_input_pipe_hangs_new_master.sh`.
 
 ## Symptom

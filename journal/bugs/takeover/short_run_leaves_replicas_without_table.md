@@ -1,6 +1,6 @@
 # Short run leaves replicas without table
 
-Class: other. Found by: tester, histories.
+Class: other. Found by: a trial (histories).
 Test: `tests/cases/bugs/takeover/short_run_leaves_replicas_without_table.sh`.
 
 ## Symptom

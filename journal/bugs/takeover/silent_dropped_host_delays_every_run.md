@@ -1,6 +1,6 @@
 # Silent dropped host delays every run
 
-Class: other. Found by: tester, replicas.
+Class: other. Found by: a trial (replicas).
 Test: `tests/cases/bugs/takeover/silent_dropped_host_delays_every_run.sh`.
 
 ## Symptom

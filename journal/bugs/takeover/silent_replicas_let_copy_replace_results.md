@@ -1,6 +1,6 @@
 # Silent replicas let copy replace results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/silent_replicas_let_copy_replace_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Slow hard linked backup is unreadable
 
-Class: lost data. Found by: tester, replicas.
+Class: lost data. Found by: a trial (replicas).
 Test: `tests/cases/bugs/takeover/slow_hard_linked_backup_is_unreadable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Ssh outage lets replicas replace backup
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/ssh_outage_lets_replicas_replace_backup.sh`.
 
 ## Symptom

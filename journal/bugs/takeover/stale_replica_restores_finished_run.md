@@ -1,6 +1,6 @@
 # Stale replica restores finished run
 
-Class: other. Found by: tester, operator tools.
+Class: other. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/stale_replica_restores_finished_run.sh`.
 
 ## Symptom

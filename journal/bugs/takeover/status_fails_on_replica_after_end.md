@@ -1,6 +1,6 @@
 # Status fails on replica after end
 
-Class: other. Found by: tester, known bugs.
+Class: other. Found by: a trial (known bugs).
 Test: `tests/cases/bugs/takeover/status_fails_on_replica_after_end.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Suspended origin reports success without results
 
-Class: lost data. Found by: tester, operator tools.
+Class: lost data. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/suspended_origin_reports_success_without_results.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Table run is refused after takeover
 
-Class: other. Found by: tester, result log and takeover.
+Class: other. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/table_run_is_refused_after_takeover.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Takeover disables file check
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/takeover_disables_file_check.sh`.
 
 ## Symptom

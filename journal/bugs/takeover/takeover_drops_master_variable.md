@@ -1,6 +1,6 @@
 # Takeover drops master variable
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/takeover_drops_master_variable.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Takeover ignores missing master file
 
-Class: wrong answer. Found by: tester, result log and takeover.
+Class: wrong answer. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/takeover_ignores_missing_master_file.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Unreachable replica exports discarded results
 
-Class: wrong answer. Found by: developer, result log.
+Class: wrong answer. Found by: work on the code (result log).
 Test: `tests/cases/bugs/takeover/unreachable_replica_exports_discarded_results.sh`.
 
 ## Symptom

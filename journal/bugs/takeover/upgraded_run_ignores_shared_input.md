@@ -1,6 +1,6 @@
 # Upgraded run ignores shared input
 
-Class: wrong answer. Found by: tester, operator tools.
+Class: wrong answer. Found by: a trial (operator tools).
 Test: `tests/cases/bugs/takeover/upgraded_run_ignores_shared_input.sh`.
 
 ## Symptom

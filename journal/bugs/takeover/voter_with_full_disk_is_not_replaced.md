@@ -1,6 +1,6 @@
 # Voter with full disk is not replaced
 
-Class: crash or hang. Found by: tester, result log and takeover.
+Class: crash or hang. Found by: a trial (result log and takeover).
 Test: `tests/cases/bugs/takeover/voter_with_full_disk_is_not_replaced.sh`.
 
 ## Symptom
