@@ -314,6 +314,15 @@ uint64_t MasterNode::CountHeldUnits(SiteIndex site) const {
   return units.size();
 }
 
+std::map<SiteIndex, uint64_t> MasterNode::CountDurableSiteResults() const {
+  std::map<SiteIndex, uint64_t> counts = log_.state().site_saved_counts;
+  for (const PendingRecord& record : pending_records_) {
+    if (const auto entry = counts.find(record.batch.site); entry != counts.end())
+      entry->second -= std::min(entry->second, record.new_units.size());
+  }
+  return counts;
+}
+
 uint64_t MasterNode::CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const {
   const uint64_t count = units.size() - units.Intersect(log_.state().withdrawn_units).size();
   return count - std::min(count, uncommitted_count);

@@ -78,9 +78,11 @@ class MasterNode : private LeaseScheduler::Environment {
   bool HasAllOutcomes(uint64_t unit_count) const;
   LeaseScheduler& scheduler() { return scheduler_; }
   const LeaseScheduler& scheduler() const { return scheduler_; }
-  // Durable outcomes of needed units.
   // Returns the number of the site's results that await a context check.
   uint64_t CountHeldUnits(SiteIndex site) const;
+  // Returns LogState::site_saved_counts without the results that are not yet durable.
+  std::map<SiteIndex, uint64_t> CountDurableSiteResults() const;
+  // Durable outcomes of needed units.
   uint64_t GetSavedCount() const { return CountNeeded(log_.state().saved_units, uncommitted_saved_count_); }
   uint64_t GetFailedCount() const {
     return CountNeeded(log_.state().failed_units, uncommitted_failed_count_);

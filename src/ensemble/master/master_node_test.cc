@@ -60,5 +60,20 @@ TEST_F(MasterNodeTest, SilentSiteKeepsTheUnitThatACheckWasRepeating) {
   EXPECT_EQ(node.scheduler().sites().at(0).leases.units(), RangeSet(0, 4));
 }
 
+TEST_F(MasterNodeTest, SiteCountsOmitResultsThatAreNotDurable) {
+  ASSERT_TRUE(SaveUnits(0, 2));
+  AppendTestJob(GetLog(), 6);
+  MasterNode node = MakeNode();
+  ResultBatch batch = MakeTestBatch(RangeSet(2, 5), 1, kResultSize);
+  batch.site = 0;
+  batch.generation = GetLog().state().generations.GetGeneration();
+  node.HandleMessage(0, Results{.tail = EncodeResultBatch(batch)}, TimePoint());
+  using Counts = std::map<SiteIndex, uint64_t>;
+  EXPECT_EQ(node.CountDurableSiteResults(), (Counts{{0, 0}, {1, 2}}));
+  cluster_.RunUntilIdle();
+  node.HandleCommit(committed_sequence_, GetLog().commit_point());
+  EXPECT_EQ(node.CountDurableSiteResults(), (Counts{{0, 3}, {1, 2}}));
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -243,7 +243,7 @@ const std::map<SiteIndex, uint64_t>& MasterStatus::CountHiddenResults(const LogS
   return hidden_counts_;
 }
 
-void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) {
+void MasterStatus::SetSiteSavedCounts(const MasterNode& node, const LogState& state, JobStatus& status) {
   std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
   if (!uncounted_results_) {
     uncounted_results_.emplace(counts.size());
@@ -252,6 +252,7 @@ void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) 
     for (size_t index = 0; is_incomplete && index < counts.size(); ++index)
       (*uncounted_results_)[index] = std::max(status.sites[index].saved_count, counts[index]) - counts[index];
   }
+  counts = ListSiteSavedCounts(node.CountDurableSiteResults(), counts.size());
   std::ranges::transform(counts, *uncounted_results_, counts.begin(), std::plus());
   const std::vector<uint64_t> hidden_counts =
       ListSiteSavedCounts(CountHiddenResults(state, HasEnded(status.state) ? 1s : 0s), counts.size());
@@ -288,7 +289,7 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     }
   }
   if (node != nullptr) AddSchedulerStatus(*node, status, now);
-  if (node != nullptr) SetSiteSavedCounts(*state, status);
+  if (node != nullptr) SetSiteSavedCounts(*node, *state, status);
   if (node != nullptr) SetWorkerSeconds(node->scheduler(), *state, status);
   status.reissue_count = counters_.master_reissue_count;
   for (const auto& [key, counters] : counters_.dispatcher_counters) {

@@ -54,7 +54,7 @@ class MasterStatus {
   // Returns the latest count, by site, of the saved results beyond the limit. Another thread reads the log
   // for it.
   const std::map<SiteIndex, uint64_t>& CountHiddenResults(const LogState& state, Duration timeout);
-  void SetSiteSavedCounts(const LogState& state, JobStatus& status);
+  void SetSiteSavedCounts(const MasterNode& node, const LogState& state, JobStatus& status);
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
   const ProcessContext& context_;
