@@ -64,6 +64,8 @@ def test_draining_site_is_still_checked(workspace):
     hold_path = workspace.write_file("hold", "")
     job = start_model(workspace, configuration=write_sites(workspace, "SCALE=2"))
     job.wait_for_status(lambda status: [site["running_count"] for site in status["sites"]] == [1, 1])
+    executions_path = workspace.directory / "executions"
+    wait_until(lambda: executions_path.exists() and len(executions_path.read_text().split()) >= 2)
     workspace.run_metacomm("drain", job.output_directory, "--site", "away")
     job.wait_for_status(lambda status: status["sites"][1]["queued_count"] == 0)
     hold_path.unlink()

@@ -119,8 +119,12 @@ def test_expired_leases_run_last(workspace, program):
 )
 def test_status_shows_the_reserve_and_its_limit(workspace, program, word_count, settings, limit):
     job, _ = start_slow_job(workspace, [*program[:-1], word_count], {"workers": 2}, **settings)
+    # Results that wait for the master's disk take some of the spool's space.
     status = job.wait_for_status(
-        lambda status: (get_away(status)["reserve_limit"], get_away(status)["worker_count"]) == (limit, 2)
+        lambda status: (
+            (get_away(status)["reserve_limit"], get_away(status)["worker_count"]) == (limit, 2)
+            and get_away(status)["backlog_bytes"] < 500_000
+        )
     )
     away = get_away(status)
     unit_count = {"inputs": away["queued_count"], "space": 2 * 2e6 / (8 * word_count)}

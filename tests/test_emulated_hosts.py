@@ -91,9 +91,15 @@ def count_workers(status, site_name):
 @pytest.mark.parametrize("batch", [None, BATCH])
 def test_host_is_silent_and_rejoins(rehearsal, batch):
     job = rehearsal.start_job(batch)
-    hosts = collections.Counter(
-        (process["role"], process["host"]) for process in job.get_status()["processes"]
+
+    def count_roles(status):
+        return collections.Counter(process["role"] for process in status["processes"])
+
+    # The supervisor may list a process after the master has counted it.
+    status = job.wait_for_status(
+        lambda status: count_roles(status)["worker"] >= 8 and count_roles(status)["replica"] >= 2
     )
+    hosts = collections.Counter((process["role"], process["host"]) for process in status["processes"])
     assert all(hosts["worker", f"{site}-{index}"] == 2 for site in ("home", "away") for index in range(2))
     assert {host for role, host in hosts if role == "replica"} == {"home-login1", "home-login2"}
     old_pids = {worker["pid"] for worker in job.find_processes("worker", host="away-1")}
@@ -139,7 +145,8 @@ def test_writer_of_a_lost_host_ends_in_allocations_shorter_than_the_fence_timeou
 @pytest.mark.parametrize("batch", [None, BATCH])
 def test_job_ends_in_the_output_directory_although_the_masters_host_never_returns(rehearsal, batch):
     job = rehearsal.start_job(batch)
-    assert rehearsal.kill_hosts(role="master_host") == [job.get_status()["master_host"]]
+    master_host = job.get_status()["master_host"]
+    assert rehearsal.kill_hosts(role="master_host") == [master_host]
     job.wait_for_status(lambda status: status["master_host"].startswith("home-login"))
     rehearsal.finish_job()
 

@@ -31,10 +31,12 @@ def test_member_of_a_silent_worker_is_killed_before_its_successor_writes(workspa
     job = start_table(workspace, format_numbered_table(1), *command, configuration=configuration)
     wait_until((workspace.directory / "first").exists)
     job.wait_for_status(lambda status: status["running_units"])
+    wait_until(lambda: len(job.find_processes("worker")) == 2)
     for worker in job.find_processes("worker"):
         children = Path(f"/proc/{worker['pid']}/task/{worker['pid']}/children").read_text().split()
         if any(Path(f"/proc/{pid}/task/{pid}/children").read_text() for pid in children):
             os.kill(worker["pid"], signal.SIGSTOP)
+            break
     job.wait_for_exit()
     assert (workspace.directory / "peak.txt").read_text() == "second\n"
 
@@ -50,12 +52,17 @@ def test_further_node_of_a_silent_member_is_killed_before_its_successor_writes(w
     wait_until((workspace.directory / "first").exists)
     job.wait_for_status(lambda status: status["running_units"])
     wait_until(lambda: len(job.find_processes("worker")) == 4)
-    # The further node's server would end the member once the first node is silent.
-    for worker in [psutil.Process(worker["pid"]) for worker in job.find_processes("worker")]:
-        if any(process.name() == "metacomm-rsh" for process in worker.children(recursive=True)):
-            worker.suspend()
-        for server in filter(lambda child: child.name() == "metacomm-nodes", worker.children()):
-            server.suspend()
+    workers = [psutil.Process(worker["pid"]) for worker in job.find_processes("worker")]
+    # The further node's server would end the member once the first node is silent. The search may take longer
+    # than reissue_timeout, so it precedes the first signal.
+    servers = [child for worker in workers for child in worker.children() if child.name() == "metacomm-nodes"]
+    [first_worker] = [
+        worker
+        for worker in workers
+        if any(process.name() == "metacomm-rsh" for process in worker.children(recursive=True))
+    ]
+    for process in [*servers, first_worker]:
+        process.suspend()
     job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
     assert (workspace.directory / "peak.txt").read_text() == "second\n"
 

@@ -142,7 +142,8 @@ until [ $(ls {workspace.directory}/ready | wc -l) -ge 5 ]; do sleep 0.1; done"""
         other_sites=[{"name": "home", "workers": 0}],
         master_site="home",
         reissue_timeout="10s",
-        links=[{"sites": ["home", "away"], "emulate": {"bandwidth": "40Mbit/s"}}],
+        # At this bandwidth the files take 77 s, so the fault strikes during their transfer.
+        links=[{"sites": ["home", "away"], "emulate": {"bandwidth": "2Mbit/s"}}],
         ignored_paths=["ready"],
     )
     job = hosts.start()
@@ -151,6 +152,8 @@ until [ $(ls {workspace.directory}/ready | wc -l) -ge 5 ]; do sleep 0.1; done"""
         hosts.kill_host(parent)
     else:
         hosts.freeze_host(parent)
+    assert job.get_status()["saved_count"] == 0
+    workspace.run_metacomm("testbed", "shape", job.output_directory, "away", "--bandwidth", "40Mbit/s")
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 14)
     digest = hashlib.sha256(b"".join(contents)).hexdigest()
     assert [row["stdout"] for row in job.export_rows()] == [f"{digest}  -\n"] * 14

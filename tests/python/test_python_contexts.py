@@ -188,6 +188,11 @@ def test_later_calls_are_not_repeated_beyond_the_time_budget(run_script):
 
 SAMPLED_SCRIPT = """
     import decimal
+    import metacomm._row_sampler, metacomm._script_check
+
+    # On a busy machine, the sampler would get no processor, and a first check that times out starts none.
+    metacomm._row_sampler.IDLE_NICENESS = 0
+    metacomm._script_check.BASE_TIMEOUT_SECONDS = 120
 
     def simulate(index):
         # The last row keeps the job running until the script has repeated the others.
