@@ -12,12 +12,30 @@ import uuid
 from pathlib import Path
 
 import psutil
+from psutil._pslinux import Process as LinuxProcess
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 # Generous, because tests share two cores; a passing test never waits this long.
 DEFAULT_TIMEOUT = 120
 # Every process of a test inherits this variable, so that clean-up also finds daemons and orphans.
 TEST_ID_VARIABLE = "END_TO_END_TEST_ID"
+
+
+def translate_missing_file(method):
+    """/proc/PID can outlast the files in it, and psutil 5.9 then raises FileNotFoundError."""
+
+    @functools.wraps(method)
+    def call_method(process):
+        try:
+            return method(process)
+        except FileNotFoundError as error:
+            raise psutil.NoSuchProcess(process.pid) from error
+
+    return call_method
+
+
+for method_name in ("_parse_stat_file", "_read_status_file", "cmdline", "environ"):
+    setattr(LinuxProcess, method_name, translate_missing_file(getattr(LinuxProcess, method_name)))
 
 
 def wait_until(get_value, timeout=DEFAULT_TIMEOUT, description="the condition"):

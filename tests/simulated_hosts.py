@@ -117,11 +117,11 @@ class SimulatedHosts:
             self.start_command(host)
         return self.start_command(ORIGIN)
 
-    def find_processes(self, host):
+    def find_processes(self, *hosts):
         processes = []
         for process in self.workspace.find_live_processes():
             with contextlib.suppress(psutil.Error, OSError):
-                if process.environ().get(HOST_VARIABLE) == host:
+                if process.environ().get(HOST_VARIABLE) in hosts:
                     processes.append(process)
         return processes
 
@@ -132,8 +132,13 @@ class SimulatedHosts:
         return bool(processes)
 
     def freeze_host(self, host):
-        self.workspace.write_file(f"hosts/down-{host}", "")
-        self.signal_host(host, signal.SIGSTOP)
+        self.freeze_hosts(host)
+
+    def freeze_hosts(self, *hosts):
+        """One search finds the processes of all, so that none has the time to take over from another."""
+        for host in hosts:
+            self.workspace.write_file(f"hosts/down-{host}", "")
+        stop_processes(lambda: self.find_processes(*hosts))
 
     def thaw_host(self, host):
         self.signal_host(host, signal.SIGCONT)

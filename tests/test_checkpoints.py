@@ -141,6 +141,8 @@ def test_checkpoint_is_saved_once_more_before_a_known_end(workspace, probe, hold
         wait_for_checkpoint(workspace)
         worker.send_signal(signal.SIGINT)
     assert worker.wait(60) == (0 if end == "time_limit" else 3)
+    # The gateway may still be syncing it.
+    wait_for_checkpoint(workspace)
     hold_path.unlink()
     workspace.start_command(*command, "--", probe)
     job.wait_for_exit()

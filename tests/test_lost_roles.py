@@ -70,8 +70,7 @@ def test_spare_of_a_site_with_public_addresses_serves_another_site(workspace, pr
 def test_last_holder_notifies_that_no_master_can_be_elected(workspace, program):
     options = {"replica_hosts": HOSTS[2:], "site": {"gateways": 4}, "notify": get_notify_command(workspace)}
     hosts, _ = start_held_job(workspace, "manual", program, **options)
-    for host in (ORIGIN, HOSTS[2]):
-        hosts.freeze_host(host)
+    hosts.freeze_hosts(ORIGIN, HOSTS[2])
     # As if the hosts were lost before the master's first status was mirrored.
     for path in hosts.find_paths(HOSTS[3], "master_status.json"):
         path.unlink()

@@ -155,6 +155,7 @@ def test_program_is_finished_elsewhere_if_its_host_is_lost_after_the_ensemble(wo
 def test_stopped_replica_is_read_rather_than_a_running_spare(workspace, program):
     hosts, _ = start_held_job(workspace, "ssh", program)
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
+    hosts.freeze_hosts(ORIGIN, *HOSTS[-2:])
     for host in (ORIGIN, *HOSTS[-2:]):
         hosts.kill_host(host, loses_disk=host == ORIGIN)
     job = hosts.get_job(HOSTS[-1])

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import wait_until
 from launcher_support import hold_unit
-from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts, stop_processes
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts
 from table_support import format_numbered_table
 
 UNIT_COUNT = 40
@@ -89,7 +89,7 @@ def test_spares_alone_do_not_confirm_a_steering_command(workspace, program):
         ORIGIN, lambda status: "spare" in [holder["role"] for holder in status["takeover"]["holders"]]
     )
     # Both at once, or a spare could replace the first voter while the second one runs.
-    stop_processes(lambda: hosts.find_processes(HOSTS[-2]) + hosts.find_processes(HOSTS[-1]))
+    hosts.freeze_hosts(*HOSTS[-2:])
     for host in HOSTS[-2:]:
         hosts.kill_host(host)
     expect_uncommitted_pause(hosts)
