@@ -20,13 +20,13 @@ write_two_site_model() {
   printf '%s\n' "sleep 0.1; [ -e $barrier_path ] || sleep 1" "$1" | tee model.sh > away_project/model.sh
 }
 has_ended_or_saved_at_all_sites() {
-  ! kill -0 $job_pid 2> /dev/null || has_status out "sum(site['saved_count'] > 0 for site in status['sites']) == 2"
+  ! is_job_running $job_pid || has_status out "sum(site['saved_count'] > 0 for site in status['sites']) == 2"
 }
 # run_two_site_job ARGUMENT... runs the job of write_two_site_model, and sets exit_status. It calls release_barrier once
 # both sites have saved a result, so that a site with a slow start still gets units.
 run_two_site_job() {
   start_job --config sites.toml --table table.csv "$@"
-  wait_until 40 has_ended_or_saved_at_all_sites
+  wait_until $hang_timeout has_ended_or_saved_at_all_sites
   release_barrier
   wait_for_job
   ((exit_status <= 2)) || require_success "the run"

@@ -53,10 +53,10 @@ CONFIGURATION
   (umask 077; head -c 128 /dev/urandom > "$directory/munge.key")
   munged --foreground --force --socket="$directory/munge" --key-file="$directory/munge.key" \
     --pid-file="$directory/munge.pid" --seed-file="$directory/munge.seed" > "$directory/munge.log" 2>&1 &
-  wait_until 10 test -S "$directory/munge" || report_setup_error "munged did not start"
+  wait_until $hang_timeout test -S "$directory/munge" || report_setup_error "munged did not start"
   slurmctld -D -i > "$directory/slurmctld.log" 2>&1 &
   for node in node1 node2; do slurmd -D -N $node > "$directory/$node.log" 2>&1 & done
-  wait_until 30 has_idle_slurm_nodes || report_setup_error "the Slurm nodes did not become idle"
+  wait_until $hang_timeout has_idle_slurm_nodes || report_setup_error "the Slurm nodes did not become idle"
   trap 'cancel_slurm_jobs > /dev/null 2>&1; finish_case' EXIT
 }
 has_idle_slurm_nodes() { [ "$(sinfo -h -o '%D %t' 2> /dev/null)" = "2 idle" ]; }
@@ -111,5 +111,5 @@ start_sshd() {
   printf '%s\n' "Port $port" "IdentityFile $directory/user_key" "IdentitiesOnly yes" "IdentityAgent none" \
     "HostKeyAlias server" "UserKnownHostsFile $directory/known_hosts" > "$directory/config"
   "$(command -v sshd)" -D -e -f "$directory/sshd_config" 2> "$directory/sshd.log" &
-  wait_until 10 grep -qs 'Server listening' "$directory/sshd.log" || report_setup_error "sshd did not start"
+  wait_until $hang_timeout grep -qs 'Server listening' "$directory/sshd.log" || report_setup_error "sshd did not start"
 }

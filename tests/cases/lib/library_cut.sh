@@ -42,7 +42,7 @@ C
   write_three_sites 0 2 0
   touch started finished
   start_job --config sites.toml -- ./model "$PWD/plugin.so" "${CONTROL:-0}" "$1" "$barrier_path"
-  wait_until 20 is_site_ready || report_setup_error "s1 has not started two units and queued 20"
+  wait_until $hang_timeout is_site_ready || report_setup_error "s1 has not started two units and queued 20"
   metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
   release_barrier
 }

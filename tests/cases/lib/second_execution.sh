@@ -30,14 +30,14 @@ printf %s-%s \$1 \$METACOMM_SITE | tee /dev/fd/3
 SCRIPT
   is_control && touch barrier.cut
   start_job "${command[@]}"
-  wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
+  wait_until $hang_timeout has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within $hang_timeout s"
   is_control && return
-  wait_until 30 test -e barrier.waiting.s1 || report_setup_error "site s1 has started no second member"
+  wait_until $hang_timeout test -e barrier.waiting.s1 || report_setup_error "site s1 has started no second member"
   metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
   touch barrier.cut
-  wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no member of s1"
+  wait_until $hang_timeout test -e barrier.repeated || report_setup_error "site s0 has repeated no member of s1"
   metacomm testbed heal out s1 > /dev/null
-  wait_until 40 has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
+  wait_until $hang_timeout has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
     status['sites'][1]['backlog_count'] == 0" || report_setup_error "site s1 has not delivered its results"
   require_complete_files "during the second execution"
 }

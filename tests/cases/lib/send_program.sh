@@ -31,7 +31,7 @@ TOML
 # if the run is refused without a result.
 report_program_version() {
   write_table 10
-  run_job 60 --config sites.toml --table table.csv -- ./model {x}
+  run_job $hang_timeout --config sites.toml --table table.csv -- ./model {x}
   local current_count=$(count_saved_rows out '$4 == 2 * $3') old_count=$(count_saved_rows out '$4 == $3')
   local summary="exit status $exit_status; $current_count results of the current build, $old_count of the site's old build"
   ((old_count == 0)) || report_failure "$summary"

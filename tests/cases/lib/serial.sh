@@ -20,12 +20,12 @@ report_job_outcome() {
   report_failure "exit status $exit_status; $wrong_count of $row_count results $2"
 }
 
-# run_script ARGUMENT... runs ./script.py for at most script_timeout seconds, or 40.
+# run_script ARGUMENT... runs ./script.py for at most script_timeout seconds, or hang_timeout.
 # It writes ./stdout and ./stderr, and sets exit_status.
 run_script() {
   python3 -c 'import importlib.util, sys; sys.exit(not all(map(importlib.util.find_spec, sys.argv[1:])))' \
     metacomm numpy pandas xarray || report_setup_error "python3 lacks metacomm, numpy, pandas or xarray"
-  timeout -k 5 "${script_timeout:-40}" python3 script.py "$@" > stdout 2> stderr
+  timeout -k 5 "${script_timeout:-$hang_timeout}" python3 script.py "$@" > stdout 2> stderr
   exit_status=$?
 }
 

@@ -30,7 +30,7 @@ C
   cc model.c -o model || report_setup_error "model.c does not compile"
   write_table 1
   start_job --workers 1 --table table.csv -- ./model {x}
-  wait_until 30 test -s member_pids && kill -TERM $(cat member_pids) || report_setup_error "the member does not run"
+  wait_until $hang_timeout test -s member_pids && kill -TERM $(cat member_pids) || report_setup_error "the member does not run"
   release_barrier
   wait_for_job
   report_job_outcome '$4 == 20' "have fewer than 20 days"

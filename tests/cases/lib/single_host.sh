@@ -25,10 +25,10 @@ set_kernel_prefix() {
 # write_old_kernel_site WORKER_COUNT writes ./sites.toml: one local site with kernel_prefix.
 write_old_kernel_site() { set_kernel_prefix; write_local_site "$1"; echo "$kernel_prefix" >> sites.toml; }
 
-# start_job ARGUMENT... is resume_job in the background, for at most job_timeout seconds, or 60.
+# start_job ARGUMENT... is resume_job in the background, for at most job_timeout seconds, or hang_timeout.
 # wait_for_job sets exit_status.
 start_job() {
-  timeout -k 5 "${job_timeout:-60}" metacomm run --quiet --output out "$@" > stdout 2> stderr &
+  timeout -k 5 "${job_timeout:-$hang_timeout}" metacomm run --quiet --output out "$@" > stdout 2> stderr &
   job_pid=$!
 }
 wait_for_job() { wait $job_pid; exit_status=$?; }

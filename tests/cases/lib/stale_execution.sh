@@ -34,16 +34,16 @@ if [ \$METACOMM_SITE = s0 ] && mkdir $marker.first 2> /dev/null; then
   for _ in {1..40}; do [ -e $marker.cleared ] || compute; done
 fi
 SCRIPT
-  timeout -k 5 150 metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
+  timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
   local run_pid=$!
   if is_control; then
     touch marker.reached
   else
-    wait_until 60 has_status out "status['sites'][1]['saved_count'] > 1" || report_setup_error "site s1 has saved no results"
+    wait_until $hang_timeout has_status out "status['sites'][1]['saved_count'] > 1" || report_setup_error "site s1 has saved no results"
     touch marker.slow
-    wait_until 30 test -e marker.started || report_setup_error "site s1 runs no member"
+    wait_until $hang_timeout test -e marker.started || report_setup_error "site s1 runs no member"
     metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
-    wait_until 90 has_status out "status['saved_count'] == 29" || report_setup_error "site s0 has not saved the members of s1"
+    wait_until $hang_timeout has_status out "status['saved_count'] == 29" || report_setup_error "site s0 has not saved the members of s1"
     touch marker.saved
   fi
   wait "$run_pid" || report_failure "exit status $?: $(tail -n 1 stderr)"

@@ -33,5 +33,5 @@ C
 compile_program model.c model -DSCALE=1
 compile_program model.c away_model -DSCALE=2
 write_ssh_site "program = [\"$PWD/away_model\"]"
-run_job 55 --config sites.toml -- ./model "$(is_control && echo 40 || echo 16)" "$PWD/reports"
+run_job $hang_timeout --config sites.toml -- ./model "$(is_control && echo 40 || echo 16)" "$PWD/reports"
 report_job_outcome '$3 == $1 + 0.25' "are twice those of the master's build"

@@ -22,12 +22,12 @@ def simulate_member(rain):
 if __name__ == "__main__":
     metacomm.map(simulate_member, {"rain": list(range(1, 13))}, config="sites.toml", output="out", progress=False)
 PYTHON
-LICENSE_SERVER=first script_timeout=120 run_script &
-wait_until 90 has_status out "status['saved_count'] == 10" || report_setup_error "10 units were not saved"
+LICENSE_SERVER=first run_script &
+wait_until $hang_timeout has_status out "status['saved_count'] == 10" || report_setup_error "10 units were not saved"
 metacomm cancel out > /dev/null || report_setup_error "the job was not cancelled"
 wait $!
 touch barrier
-LICENSE_SERVER=$([ -n "${CONTROL:-}" ] && echo first || echo second) script_timeout=120 run_script
+LICENSE_SERVER=$([ -n "${CONTROL:-}" ] && echo first || echo second) run_script
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 line_count=$(cat series/* | wc -l)
 ((line_count == 24)) && report_pass "each file has one line"

@@ -15,7 +15,7 @@ command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
 LICENSE_SERVER=first start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
-LICENSE_SERVER=$(is_control && echo first || echo second) resume_job 60 "${command[@]}"
+LICENSE_SERVER=$(is_control && echo first || echo second) resume_job $hang_timeout "${command[@]}"
 require_success "the resume"
 line_count=$(cat series/*.txt | wc -l)
 ((line_count == 24)) && report_pass "each file has two lines"

@@ -17,6 +17,6 @@ echo \$1.5 > \$directory/depth.txt
 echo \$1.5
 SH
 write_table 40
-run_job 55 --config sites.toml --table table.csv -- sh model.sh '{unit_id}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{unit_id}'
 ((exit_status == 0)) && report_pass "all members are saved"
 report_failure "exit status $exit_status; $(count_saved_rows out) of 40 members are saved"

@@ -33,7 +33,7 @@ sed -i '1i checkpoint_interval = "300ms"' sites.toml
 : > worker_pids
 start_job --config sites.toml -- ./model
 has_two_workers() { (($(sort -u worker_pids | wc -l) >= 2)); }
-wait_until 30 has_two_workers || report_setup_error "two workers have not begun their units"
+wait_until $hang_timeout has_two_workers || report_setup_error "two workers have not begun their units"
 is_control || kill -KILL $(sort -u worker_pids)
 wait_for_job
 report_job_outcome '$3 == 10.5' "come from the other site's build"

@@ -22,7 +22,7 @@ has_check_started() { grep ',s1$' started.csv | cut -d, -f1 | grep -qxFf saved_u
 if ((${CONTROL:-0})); then
   wait_for_saved_count out $(($(wc -l < saved_units) + 18))
 else
-  wait_until 20 has_check_started || report_setup_error "s1 has repeated no saved unit"
+  wait_until $hang_timeout has_check_started || report_setup_error "s1 has repeated no saved unit"
 fi
 read -ra gateway_pids <<< "$(list_pids out "process['role'] == 'gateway' and process['site'] == 's1'")"
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
@@ -36,7 +36,7 @@ metacomm testbed heal out s1 > /dev/null || report_setup_error "heal has failed"
 (($(wc -l < cut_units) >= 20)) || report_setup_error "s1 has computed only $(wc -l < cut_units) units during the cut"
 count_cut_units() { cut -d, -f1 "$1" | sort -u | comm -12 - cut_units | wc -l; }
 has_verdict() { (($(count_cut_units started.csv) >= 10 || $(count_cut_units handled.csv) == $(wc -l < cut_units))); }
-wait_until 20 has_verdict
+wait_until $hang_timeout has_verdict
 
 summary="of $(wc -l < cut_units) units that s1 computed during the cut, $(count_cut_units handled.csv) are saved, and $(count_cut_units started.csv) have started again"
 (($(count_cut_units started.csv) < 10 && $(count_cut_units handled.csv) == $(wc -l < cut_units))) && report_pass "$summary"

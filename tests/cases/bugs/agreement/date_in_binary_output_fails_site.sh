@@ -12,9 +12,9 @@ sed -i '2i [ $METACOMM_SITE = away ] || [ $1 -le 3 ] || until [ -e '"$barrier_pa
 sed -i "1a until metacomm export $PWD/out 2> /dev/null | grep -q ,saved,; do sleep 0.2; done < /dev/null; [ -e $PWD/delayed ] || sleep \$((61 - \$(date +%-S))); touch $PWD/delayed" mock_ssh
 write_site_settings threads=16 threads=32
 declare_paths site_files site.cfg
-timeout 150 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column peak=peak.txt --output-file flow.bin --discard-stdout -- sh model.sh '{x}' site.cfg > stdout 2> stderr &
+timeout $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column peak=peak.txt --output-file flow.bin --discard-stdout -- sh model.sh '{x}' site.cfg > stdout 2> stderr &
 job_pid=$!
-wait_until 100 has_ended_or_saved_at_all_sites
+wait_until $hang_timeout has_ended_or_saved_at_all_sites
 release_barrier
 wait_for_job
 report_acceptance

@@ -23,7 +23,7 @@ problems=()
 # check_model DESCRIPTION DURATION NOISE
 check_model() {
   (echo rain,duration; seq -f "%.1f,$2" 1.5 1 50) > table.csv
-  run_job 55 --config sites.toml --table table.csv --output-column volume=volume.txt --discard-stdout \
+  run_job $hang_timeout --config sites.toml --table table.csv --output-column volume=volume.txt --discard-stdout \
     -- "$python" model.py factor.txt {rain} {duration} "$3"
   ((exit_status == 0 || exit_status == 2)) || report_setup_error "$1 has exit status $exit_status: $(tail -n 1 stderr)"
   local wrong_count=$(count_saved_rows out '$5 > 4.5 * $3')

@@ -16,12 +16,12 @@ write_table 1000
 exec 9> barrier.lock
 flock 9
 metacomm run --quiet --config sites.toml --output out --table table.csv -- sh model.sh '{x}' 9>&- &
-wait_until 30 has_status out "status['saved_count'] >= 2 and status['sites'][1]['running_count'] == 1" ||
+wait_until $hang_timeout has_status out "status['saved_count'] >= 2 and status['sites'][1]['running_count'] == 1" ||
   report_setup_error "the second site runs no member"
-timeout 25 metacomm cancel --drain out 9>&- &
+timeout $hang_timeout metacomm cancel --drain out 9>&- &
 drain_pid=$!
-wait_until 20 has_status out "status['state'] == 'paused'" || report_setup_error "the job is not paused"
+wait_until $hang_timeout has_status out "status['state'] == 'paused'" || report_setup_error "the job is not paused"
 flock --unlock 9
 wait $drain_pid && report_pass "the job has stopped"
-report_failure "cancel --drain has not ended after 25 s; running_count and backlog_count of the sites:" \
+report_failure "cancel --drain has not ended after $hang_timeout s; running_count and backlog_count of the sites:" \
   "$(query_status out "[(site['running_count'], site['backlog_count']) for site in status['sites']]")"

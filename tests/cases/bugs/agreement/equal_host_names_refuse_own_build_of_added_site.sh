@@ -23,7 +23,7 @@ add_site() {
 }
 write_mock_ssh
 add_site home mock_ssh
-resume_job 60 "${arguments[@]}" &
+resume_job $hang_timeout "${arguments[@]}" &
 wait_for_saved_count out 3
 metacomm cancel out > /dev/null || report_setup_error "cancel failed"
 wait
@@ -36,7 +36,7 @@ for command; do :; done
 exec unshare $([ $EUID = 0 ] || echo --map-root-user) --mount sh -c "mount --bind $PWD/away_project $PWD/project || exit 255; \$command"
 SH
 chmod +x away_ssh
-resume_job 60 "${arguments[@]}"
+resume_job $hang_timeout "${arguments[@]}"
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -m 1 project/model stderr)"
 require_success "the resume"
 report_pass "the second site is accepted"

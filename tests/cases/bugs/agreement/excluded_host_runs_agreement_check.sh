@@ -19,7 +19,7 @@ SCRIPT
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_host_status 127.0.0.1 "status['saved_count'] >= 2"
 steer_job 127.0.0.1 cancel
-wait_for_exit 10
+wait_for_exit $hang_timeout
 
 touch faulty-127.0.0.2 down-127.0.0.3
 steer_job 127.0.0.1 exclude 127.0.0.2
@@ -28,7 +28,7 @@ steer_job 127.0.0.1 exclude 127.0.0.2
 start_run 127.0.0.1 "${table_options[@]}"
 wait_until 3 test -s started
 restore_host 127.0.0.3
-wait_for_exit 40
+wait_for_exit $hang_timeout
 
 start_count=$(grep -c ' 127.0.0.2$' started)
 summary="exit status $exit_status; $start_count members have started on the excluded host"

@@ -20,6 +20,6 @@ SH
 echo 10 > scale.txt
 echo 1 > away_project/scale.txt
 write_table 2
-run_job 58 --config sites.toml --table table.csv --output-column 'peak=-,shape=scalar' --discard-stdout \
+run_job $hang_timeout --config sites.toml --table table.csv --output-column 'peak=-,shape=scalar' --discard-stdout \
   -- sh model.sh scale.txt '{x}'
 report_job_outcome '$4 == 10 * $3 + 0.5' "come from the other site's scale.txt"

@@ -14,7 +14,7 @@ echo 'sleep 0.2; echo $(($(cat "$1") * $2)).5 > objective.txt' | tee model.sh > 
 echo 10 > scale.txt
 echo 1 > away_project/scale.txt
 write_table 60
-run_job 55 --config sites.toml --table table.csv --output-column "$field_name=objective.txt,shape=scalar" --discard-stdout \
+run_job $hang_timeout --config sites.toml --table table.csv --output-column "$field_name=objective.txt,shape=scalar" --discard-stdout \
   -- sh model.sh scale.txt '{x}'
 ((exit_status == 2)) && grep -q "does not reproduce" stderr && report_pass "the differing site is refused"
 require_success "the run"

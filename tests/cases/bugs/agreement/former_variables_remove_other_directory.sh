@@ -18,7 +18,7 @@ command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
 start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
-WORK=$PWD/work RUN_NAME=$(is_control && echo flood2021 || echo flood) resume_job 40 "${command[@]}"
+WORK=$PWD/work RUN_NAME=$(is_control && echo flood2021 || echo flood) resume_job $hang_timeout "${command[@]}"
 file_count=$(find work -name peak.txt | wc -l)
 ((file_count == 20)) || report_failure "exit status $exit_status, and $file_count of the earlier study's 20 files are left"
 require_success "the resume"

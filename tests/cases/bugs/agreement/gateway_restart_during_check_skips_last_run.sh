@@ -20,16 +20,16 @@ echo \$1 > flow.txt
 od -An -N3 -tu4 /dev/urandom | tee draw.txt > $PWD/reports/\$1
 SH
 write_table 80
-timeout -k 5 90 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column draw=draw.txt \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column draw=draw.txt \
   --output-column flow=flow.txt --discard-stdout -- sh member.sh '{x}' 2> stderr &
 run_pid=$!
-wait_until 40 test -e is_repeating || report_setup_error "no unit was repeated"
+wait_until $hang_timeout test -e is_repeating || report_setup_error "no unit was repeated"
 has_spooled_batch() { [ -n "$(find out/gateways/away-*/spool -type f ! -name lock ! -empty)" ]; }
-wait_until 20 has_spooled_batch || report_setup_error "site away has spooled nothing"
+wait_until $hang_timeout has_spooled_batch || report_setup_error "site away has spooled nothing"
 read -ra gateway_pids <<< "$(list_pids out "process['role'] == 'gateway' and process['site'] == 'away'")"
 [ -n "${CONTROL:-}" ] || kill -KILL "${gateway_pids[@]}"
 expected_count=$(query_status out "status['sites'][1]['saved_count'] + 10")
-wait_until 30 has_status out "status['sites'][1]['saved_count'] >= $expected_count" || report_setup_error "site away saves nothing"
+wait_until $hang_timeout has_status out "status['sites'][1]['saved_count'] >= $expected_count" || report_setup_error "site away saves nothing"
 touch $barrier_path
 wait $run_pid || report_setup_error "the run has exit status $?: $(tail -n 1 stderr)"
 

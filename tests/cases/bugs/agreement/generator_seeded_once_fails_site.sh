@@ -26,9 +26,9 @@ compile_program model.c model
 write_two_site_model ''
 write_site_settings threads=16 threads=32
 is_control || {
-  run_job 60 --config sites.toml -- "$PWD/model"
+  run_job $hang_timeout --config sites.toml -- "$PWD/model"
   ((exit_status == 2)) && grep -q 'site_files = \["site.cfg"\]' stderr || report_failure "exit status $exit_status without site_files"
 }
 declare_paths site_files site.cfg
-run_job 60 --config sites.toml -- "$PWD/model"
+run_job $hang_timeout --config sites.toml -- "$PWD/model"
 report_acceptance

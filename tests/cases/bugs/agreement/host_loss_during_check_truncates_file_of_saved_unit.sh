@@ -27,9 +27,9 @@ echo 'gateway_hosts = ["127.0.0.4"]' >> sites.toml
 add_ssh_site b 9100 127.0.0.5
 echo 'command_prefix = ["env", "BASIN=/data/basin"]' >> sites.toml
 start_run 127.0.0.1 --table "$PWD/rows.csv"
-wait_until 40 test -L repeating_host || report_setup_error "site a has repeated no unit: $(tail -n 2 127.0.0.1.log)"
+wait_until $hang_timeout test -L repeating_host || report_setup_error "site a has repeated no unit: $(tail -n 2 127.0.0.1.log)"
 kill_host "$(readlink repeating_host)"
-wait_for_exit 90
+wait_for_exit $hang_timeout
 [ "$exit_status" = 0 ] || report_setup_error "exit status $exit_status: $(tail -n 2 127.0.0.1.log)"
 
 truncated_reports=$(grep -L end reports/*)

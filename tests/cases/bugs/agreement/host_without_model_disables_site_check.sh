@@ -19,13 +19,13 @@ SCRIPT
 chmod +x model.sh
 for host in 127.0.0.{1,2} ${CONTROL:+127.0.0.3}; do cp model.sh "disks/$host/home/"; done
 
-run_on_origin timeout -k 5 90 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" -- ./model.sh '{x}' 2> stderr &
 job_pid=$!
 has_ended_or_saved_at_ssh_site() {
-  ! kill -0 $job_pid 2> /dev/null || has_origin_status out "status['sites'][1]['saved_count']"
+  ! is_job_running $job_pid || has_origin_status out "status['sites'][1]['saved_count']"
 }
-wait_until 60 has_ended_or_saved_at_ssh_site
+wait_until $hang_timeout has_ended_or_saved_at_ssh_site
 touch barrier
 wait $job_pid
 exit_status=$?

@@ -17,7 +17,7 @@ start_job "${command[@]}"
 cancel_job_after $((first_count + 5))
 unset UNRELATED_SETTING
 export_saved_rows before.csv
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 export_saved_rows after.csv
 replaced_count=$(count_replaced_rows before.csv after.csv)
 ((replaced_count == 0)) || report_failure "exit status $exit_status; $replaced_count of $(wc -l < before.csv) saved results were replaced"

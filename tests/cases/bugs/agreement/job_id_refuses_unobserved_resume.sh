@@ -17,7 +17,7 @@ export JOB_ID=471100
 start_job "${arguments[@]}"
 cancel_job_after 4
 is_control || JOB_ID=473250
-resume_job 40 "${arguments[@]}"
+resume_job $hang_timeout "${arguments[@]}"
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "does not reproduce .* unobserved" stderr)"
 require_success "the resume"
 report_pass "the job is resumed"

@@ -27,7 +27,7 @@ has_wrong_result_or_refusal() {
 start_job --config sites.toml --table table.csv -- sh model.sh '{x}'
 wait_for_saved_count out 1
 touch has_allocation
-wait_until 50 has_wrong_result_or_refusal
+wait_until $hang_timeout has_wrong_result_or_refusal
 release_barrier
 wait_for_job
 ((exit_status == 2)) || require_success "the run"

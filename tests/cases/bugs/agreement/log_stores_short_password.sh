@@ -10,7 +10,7 @@ write_table 2
 variables=(SSHPASS=Zq7x_a DBPASSWORD=Zq7x_b GPG_PASSPHRASE=Zq7x_c APIKEY=Zq7x_d DUO_PASSCODE=8301749265)
 is_control && variables=(FTP_PASS=Zq7x_a DB_PASSWORD=Zq7x_b GPG_PASS_PHRASE=Zq7x_c API_KEY=Zq7x_d DUO_PASS_CODE=8301749265)
 export "${variables[@]}"
-run_job 30 --workers 1 --table table.csv -- echo '{x}'
+run_job $hang_timeout --workers 1 --table table.csv -- echo '{x}'
 require_success "the run"
 find out -type d ! -perm -o=x -prune -o -type f -perm -o=r -exec grep -aoHE 'Zq7x_.|8301749265' {} + | sort -u > matches
 [ -s matches ] || report_pass "no file that others may read has a credential"

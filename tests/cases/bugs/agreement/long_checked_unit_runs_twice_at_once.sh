@@ -22,7 +22,7 @@ write_table 200
 touch executions.log
 start_job --config sites.toml --table table.csv -- sh model.sh '{unit_id}'
 has_third_execution() { awk '$2 == "begin" && ++counts[$1] == 3 { found = 1 } END { exit !found }' executions.log; }
-wait_until 55 has_third_execution || report_setup_error "no unit is repeated twice"
+wait_until $hang_timeout has_third_execution || report_setup_error "no unit is repeated twice"
 unit_id=$(awk '$2 == "overlap" { print $1; exit }' executions.log)
 [ -z "$unit_id" ] && report_pass "no executions of one unit overlap"
 report_failure "unit $unit_id has run twice at once"

@@ -6,5 +6,5 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 
 compile_storage_model
 write_ssh_site "program = [\"$PWD/away_model\"]"
-run_job 100 --config sites.toml -- ./model 6 $(is_control && echo 2000 || echo 6000)
+run_job $hang_timeout --config sites.toml -- ./model 6 $(is_control && echo 2000 || echo 6000)
 report_storage_outcome

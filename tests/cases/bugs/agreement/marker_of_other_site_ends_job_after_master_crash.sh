@@ -26,13 +26,13 @@ SCRIPT
 write_table 80
 write_ssh_site ""
 start_job --config sites.toml --table table.csv -- sh model.sh '{x}'
-wait_until 30 has_status out "all(site['saved_count'] > 2 for site in status['sites'])" || report_setup_error "a site has saved too few members"
+wait_until $hang_timeout has_status out "all(site['saved_count'] > 2 for site in status['sites'])" || report_setup_error "a site has saved too few members"
 touch barrier.block
-wait_until 30 test -e flood_seen || report_setup_error "no member has created the marker"
+wait_until $hang_timeout test -e flood_seen || report_setup_error "no member has created the marker"
 if ! is_control; then
   master_pid=$(list_pids out "process['role'] == 'master'")
   kill_master out
-  wait_until 30 has_status out "any(process['role'] == 'master' and process['pid'] != $master_pid for process in status['processes'])" ||
+  wait_until $hang_timeout has_status out "any(process['role'] == 'master' and process['pid'] != $master_pid for process in status['processes'])" ||
     report_setup_error "the master was not restarted"
 fi
 release_barrier

@@ -23,9 +23,9 @@ sleep 0.05
 [ -e /proc/$$/cwd/fast ] || sleep 0.5
 echo \$((\$1 * \${RAIN_SCALE:-1})) | tee $PWD/peaks/\$1.txt
 SCRIPT
-timeout -k 5 100 metacomm run --quiet --output out --config sites.toml --table table.csv -- sh model.sh '{x}' 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv -- sh model.sh '{x}' 2> stderr &
 run_pid=$!
-wait_until 30 has_status out "status['failed_sites'] and status['sites'][1]['saved_count'] > 0" ||
+wait_until $hang_timeout has_status out "status['failed_sites'] and status['sites'][1]['saved_count'] > 0" ||
   report_setup_error "s1 has not failed its check after saving a result"
 [ -n "${CONTROL:-}" ] || kill_master out
 touch fast

@@ -19,7 +19,7 @@ write_table 40
 touch executions.log
 start_job --config sites.toml --table table.csv -- sh model.sh '{unit_id}'
 has_third_execution() { awk '$2 == "begin" && ++counts[$1] == 3 { found = 1 } END { exit !found }' executions.log; }
-wait_until 35 has_third_execution || report_setup_error "no unit is repeated at both sites"
+wait_until $hang_timeout has_third_execution || report_setup_error "no unit is repeated at both sites"
 is_control || kill_master out
 sleep 13
 unit_id=$(awk '$2 == "overlap" { print $1; exit }' executions.log)

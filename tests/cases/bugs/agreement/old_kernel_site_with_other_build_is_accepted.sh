@@ -8,5 +8,5 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 compile_storage_model
 set_kernel_prefix
 write_ssh_site "program = [\"$PWD/away_model\"]"$'\n'"$kernel_prefix"
-run_job 60 --config sites.toml -- ./model 100 50
+run_job $hang_timeout --config sites.toml -- ./model 100 50
 report_storage_outcome

@@ -34,5 +34,5 @@ if ! is_control; then
   wait_until 20 grep -q "fails when it is repeated" stderr
   touch $outage_end_path
 fi
-wait_until 35 has_status out "status['saved_count'] >= 30" && report_pass "the job goes on"
-report_failure "35 s after the outage: $(query_status out "status['state'], status['saved_count']") of 40 units saved"
+wait_until $hang_timeout has_status out "status['saved_count'] >= 30" && report_pass "the job goes on"
+report_failure "$hang_timeout s after the outage: $(query_status out "status['state'], status['saved_count']") of 40 units saved"

@@ -28,7 +28,7 @@ compile_program model.c model
 printf '[[site]]\nname = "%s"\nworkers = 2\ncommand_prefix = ["env", "RAINFALL=%s"]\n' home 4.5 away 9.5 > sites.toml
 sed -i '1i live_variables = ["RAINFALL"]' sites.toml
 no_data_value=$([ -n "${CONTROL:-}" ] && echo -9999 || echo -1.7976931348623157e308)
-run_job 80 --config sites.toml -- ./model "$no_data_value"
+run_job $hang_timeout --config sites.toml -- ./model "$no_data_value"
 ((exit_status == 2)) && grep -q 'does not reproduce' stderr && report_pass "the site is refused"
 ((exit_status == 0)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 wrong_count=$(count_saved_rows out '$3 != 4.5')

@@ -38,7 +38,7 @@ compile_program model.c model
 printf '[[site]]\nname = "home"\nworkers = 2\n' > sites.toml
 magnitude=$([ -n "${CONTROL:-}" ] && echo 1e300 || echo 1.7e308)
 touch marker
-timeout -k 5 80 metacomm run --quiet --config sites.toml --output out -- ./model $magnitude "$PWD/marker" 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model $magnitude "$PWD/marker" 2> stderr &
 job_pid=$!
 wait_for_saved_count out 10
 echo 1 > marker

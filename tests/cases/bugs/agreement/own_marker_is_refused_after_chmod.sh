@@ -18,7 +18,7 @@ start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
 is_control || chmod -R g+w project
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 saved_count=$(count_saved_rows out)
 ((exit_status == 0 && saved_count == 20)) && report_pass "all 20 members are saved"
 report_failure "exit status $exit_status with $saved_count of 20 members saved: $(tail -n 1 stderr | cut -c 1-120)"

@@ -21,7 +21,7 @@ outputs=()
 for index in $(seq 40); do outputs+=(--output-column "levee_$index=-,column=$index,shape=scalar"); done
 write_ssh_site
 write_table "$(is_control && echo 100 || echo 6)"
-run_job 58 --config sites.toml --table table.csv "${outputs[@]}" --discard-stdout -- ./model '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv "${outputs[@]}" --discard-stdout -- ./model '{x}'
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "site away .* in unit [0-9]*" stderr)"
 require_success "the run"
 report_pass "the site is accepted"

@@ -33,5 +33,5 @@ wait_for_job
 ((exit_status == 2)) || report_setup_error "the first run has exit status $exit_status"
 ! is_control || arguments=(--recompute "${arguments[@]}")
 write_local_site 1
-resume_job 60 "${arguments[@]}"
+resume_job $hang_timeout "${arguments[@]}"
 report_job_outcome '$4 == 10 * $3' "come from the failed site"

@@ -15,7 +15,7 @@ command=(--config sites.toml --table table.csv -- sh model.sh {x})
 WORK=$PWD/first start_job "${command[@]}"
 cancel_job_after 4
 release_barrier
-WORK=$PWD/second RUN=b resume_job 40 "${command[@]}"
+WORK=$PWD/second RUN=b resume_job $hang_timeout "${command[@]}"
 require_success "the resume"
 kept_count=$(grep -rl other second | wc -l)
 ((kept_count == 20)) && report_pass "all 20 files of the other job are kept"

@@ -13,12 +13,12 @@ $(is_control || echo 'set -C;') echo done > \$2/\$1 || exit 1; printf \$1"
 echo 'command_prefix = ["env", "QUEUE=away"]' >> sites.toml
 command=(--config sites.toml --table table.csv -- sh model.sh {x} "$PWD/reports")
 start_job "${command[@]}"
-wait_until 30 test -e repetitions || report_setup_error "no member was repeated within 30 s"
+wait_until $hang_timeout test -e repetitions || report_setup_error "no member was repeated within $hang_timeout s"
 has_one_unsaved_report() { (($(count_saved_rows out) + 1 == $(find reports -type f | wc -l))); }
-wait_until 30 has_one_unsaved_report || report_setup_error "several finished members are unsaved"
+wait_until $hang_timeout has_one_unsaved_report || report_setup_error "several finished members are unsaved"
 metacomm cancel out > /dev/null 2>&1
 wait_for_job
 release_barrier
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) && report_pass "all members are saved"
 report_failure "exit status $exit_status, and $(count_saved_rows out) of 60 members are saved"

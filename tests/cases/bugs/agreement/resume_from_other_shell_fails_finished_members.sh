@@ -15,7 +15,7 @@ start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
 is_control || export UNREAD_SHELL_LEVEL=1
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 summary="exit status $exit_status with $(count_saved_rows out) results and $(cat logs/* | wc -l) complete logs"
 [ "$summary" = "exit status 0 with 20 results and 20 complete logs" ] && report_pass "$summary"
 report_failure "$summary"

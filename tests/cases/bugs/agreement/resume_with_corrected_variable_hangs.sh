@@ -20,6 +20,6 @@ cancel_job_after 10
 release_barrier
 touch port.27001
 is_control || rm port.27000
-LICENSE_PORT=27001 resume_job "${RESUME_TIMEOUT:-25}" "${command[@]}"
+LICENSE_PORT=27001 resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) && report_pass "all $(count_saved_rows out) members are saved after $elapsed_ms ms"
 report_failure "exit status $exit_status with $(count_saved_rows out) of 20 results after $elapsed_ms ms"

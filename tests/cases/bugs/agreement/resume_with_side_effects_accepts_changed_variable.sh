@@ -14,5 +14,5 @@ command=(--config sites.toml --table table.csv -- sh model.sh {x})
 RAIN_SCALE=10 start_job "${command[@]}"
 cancel_job_after 4
 release_barrier
-RAIN_SCALE=20 resume_job 40 "${command[@]}"
+RAIN_SCALE=20 resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "come from the second RAIN_SCALE"

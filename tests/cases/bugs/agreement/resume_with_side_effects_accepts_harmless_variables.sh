@@ -13,7 +13,7 @@ command=(--config sites.toml --table table.csv -- sh model.sh {x})
 QUEUE=short EDITOR=vi start_job "${command[@]}"
 cancel_job_after 10
 release_barrier
-QUEUE=long CONDA_SHLVL=1 resume_job 60 "${command[@]}"
+QUEUE=long CONDA_SHLVL=1 resume_job $hang_timeout "${command[@]}"
 summary="exit status $exit_status with $(count_saved_rows out) results and $(cat reports/* | wc -l) reports"
 [ "$summary" = "exit status 0 with 20 results and 20 reports" ] && report_pass "$summary"
 report_failure "$summary: $(tail -n 1 stderr)"

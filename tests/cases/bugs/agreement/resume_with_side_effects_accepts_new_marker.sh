@@ -15,5 +15,5 @@ start_job "${command[@]}"
 cancel_job_after 4
 release_barrier
 touch breach
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "have found the new file"

@@ -21,9 +21,9 @@ mkdir archive
 echo resumed > run.log
 touch stop && rm stop
 is_control || metacomm retry out --units 0-9 > /dev/null || report_setup_error "retry has failed"
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 2)) && grep -q 'ignored_paths = \["archive"\]' stderr || report_failure "exit status $exit_status without ignored_paths"
 declare_paths ignored_paths archive run.log
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == $3' "are wrong"

@@ -21,7 +21,7 @@ SH
 echo 6 > iteration_count.txt
 echo 7 > away_project/iteration_count.txt
 write_table 60
-run_job 55 --config sites.toml --table table.csv --output-column head=head.txt,shape=scalar --output-file "$log_option" \
+run_job $hang_timeout --config sites.toml --table table.csv --output-column head=head.txt,shape=scalar --output-file "$log_option" \
   --discard-stdout -- sh model.sh iteration_count.txt '{x}'
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "site away .* in unit [0-9]*" stderr)"
 require_success "the run"

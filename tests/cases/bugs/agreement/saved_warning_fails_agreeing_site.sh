@@ -28,7 +28,7 @@ FORTRAN
 gfortran model.f90 -o model || report_setup_error "model.f90 does not compile"
 gfortran -ffpe-summary=none model.f90 -o away_project/model
 write_table 40
-run_job 55 --config sites.toml --table table.csv --output-column 'head=-,shape=scalar' --output-file $error_file \
+run_job $hang_timeout --config sites.toml --table table.csv --output-column 'head=-,shape=scalar' --output-file $error_file \
   --discard-stdout -- sh -c "sleep 0.2; \"\$0\" \"\$1\" 2> $error_file" ./model '{x}'
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "site away .* in unit [0-9]*" stderr)"
 require_success "the run"

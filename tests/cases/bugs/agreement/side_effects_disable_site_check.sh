@@ -8,5 +8,5 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 compile_storage_model
 mkdir reports
 write_ssh_site "program = [\"$PWD/away_model\"]"
-run_job 60 --config sites.toml -- ./model 100 50 $(is_control || echo "$PWD/reports")
+run_job $hang_timeout --config sites.toml -- ./model 100 50 $(is_control || echo "$PWD/reports")
 report_storage_outcome

@@ -17,12 +17,12 @@ sleep 0.5
 touch $marker.\$METACOMM_SITE
 echo \$1
 SCRIPT
-timeout -k 5 100 metacomm run --quiet --output out --config sites.toml --table table.csv -- sh model.sh '{x}' 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv -- sh model.sh '{x}' 2> stderr &
 has_started_count() { (($(wc -l < marker.started) >= $1)); } 2> /dev/null
 wait_for_saved_count out 2
-wait_until 20 has_started_count 4 || report_setup_error "the sites have not started their second members"
+wait_until $hang_timeout has_started_count 4 || report_setup_error "the sites have not started their second members"
 metacomm pause out > /dev/null || report_setup_error "the job was not paused"
-wait_until 20 has_status out "status['state'] == 'paused'" || report_setup_error "the state is not paused"
+wait_until $hang_timeout has_status out "status['state'] == 'paused'" || report_setup_error "the state is not paused"
 (($(wc -l < marker.started) == 4)) || report_pass "the check has started before the pause"
 touch marker.release
 wait_until 4 has_started_count 5 && report_failure "the member with x = $(tail -n 1 marker.started) has started in a paused job"

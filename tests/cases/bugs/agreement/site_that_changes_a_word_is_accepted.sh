@@ -11,5 +11,5 @@ echo 'sleep 0.1; if [ "$2" -gt "$(cat "$1")" ]; then printf flooded; else printf
 echo 100 > levee.txt
 echo $(is_control && echo 100 || echo 0) > away_project/levee.txt
 write_table 60
-run_job 60 --config sites.toml --table table.csv -- sh model.sh levee.txt {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh levee.txt {x}
 report_job_outcome '$4 == "safe"' "come from the other site's levee.txt"

@@ -13,5 +13,5 @@ echo 1 > away_project/scale.txt
 write_table 60
 outputs=()
 for name in peak $(is_control || echo rain area); do outputs+=(--output-column $name=out.csv,column=$name,shape=scalar); done
-run_job 60 --config sites.toml --table table.csv "${outputs[@]}" --discard-stdout -- sh model.sh scale.txt {x}
+run_job $hang_timeout --config sites.toml --table table.csv "${outputs[@]}" --discard-stdout -- sh model.sh scale.txt {x}
 report_job_outcome '$4 == 10 * $3 + 0.5' "come from the other site's scale.txt"

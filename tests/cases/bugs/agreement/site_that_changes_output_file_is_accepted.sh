@@ -11,7 +11,7 @@ echo 'sleep 0.1; echo $(($(cat "$1") * $2)).5 > peak.txt' | tee model.sh > away_
 echo 10 > scale.txt
 echo $(is_control && echo 10 || echo 1) > away_project/scale.txt
 write_table 60
-run_job 60 --config sites.toml --table table.csv --output-file peak.txt --discard-stdout -- sh model.sh scale.txt {x}
+run_job $hang_timeout --config sites.toml --table table.csv --output-file peak.txt --discard-stdout -- sh model.sh scale.txt {x}
 ((exit_status == 1 || exit_status == 2)) && report_pass "refused with exit status $exit_status: $(tail -n 1 stderr)"
 require_success "the run"
 metacomm extract out --output files > /dev/null 2>&1 || report_setup_error "metacomm extract failed"

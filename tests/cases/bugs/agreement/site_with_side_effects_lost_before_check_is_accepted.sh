@@ -12,7 +12,7 @@ echo 10 > scale.txt
 echo $(is_control && echo 10 || echo 1) > away_project/scale.txt
 declare_paths site_files scale.txt
 start_job --config sites.toml --table table.csv -- sh model.sh scale.txt {x} "$PWD/reports"
-wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
+wait_until $hang_timeout has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within $hang_timeout s"
 sed -i '1a exit 255' mock_ssh
 read -ra site_pids <<< "$(list_pids out "process['site'] == 'away'")"
 # Their agent would restart them.

@@ -17,7 +17,7 @@ write_table 60
 arguments=(--config sites.toml --table table.csv --output-column 'depth=-,shape=scalar' --discard-stdout -- sh model.sh '{unit_id}')
 start_job "${arguments[@]}"
 cancel_job_after 4
-resume_job 40 "${arguments[@]}"
+resume_job $hang_timeout "${arguments[@]}"
 require_success "the resume"
 export_saved_rows rows.csv
 unit_ids=$(while IFS=, read -r unit_id _ _ depth _; do

@@ -28,7 +28,7 @@ int main(int argument_count, char** arguments) {
 }
 C
 compile_program model.c model
-run_job 50 --workers 2 -- ./model "${CONTROL:-0}"
+run_job $hang_timeout --workers 2 -- ./model "${CONTROL:-0}"
 ((exit_status == 0)) || report_setup_error "exit status $exit_status"
 metacomm export out 2> /dev/null | grep ',saved,' | cut -d, -f3- > values
 correct_count=$(grep -cE '^[^0-9]*(10[^0-9]+){63}10[^0-9]*$' values)

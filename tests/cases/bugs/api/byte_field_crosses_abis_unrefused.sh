@@ -33,7 +33,7 @@ C
 compile_program model.c model
 write_local_site 1
 if is_control; then printf '[[site]]\nname = "campus"\nworkers = 1\n'; else printf '[[site]]\nname = "legacy"\nworkers = 1\nabi = "ppc32"\n'; fi >> sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status == 1 || exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"
 require_success "the run"
 wrong_count=$(grep -c wrong stdout)

@@ -27,14 +27,14 @@ build_library 1
 compile_program model.c model -Llib -lscale
 export LD_LIBRARY_PATH=lib${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}
 directory=$([ -n "${CONTROL:-}" ] && echo . || echo case)
-timeout -k 5 50 metacomm run --quiet --workers 2 --output out -- ./model "$directory" > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model "$directory" > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 20
 metacomm cancel out > /dev/null 2>&1 || report_setup_error "cancel failed"
 wait $run_pid
 build_library 2
 touch "$directory/has_resumed"
-resume_job 40 --workers 2 -- ./model "$directory"
+resume_job $hang_timeout --workers 2 -- ./model "$directory"
 
 summary="exit status $exit_status, with $(count_correct_values out 1) results of the old library and $(count_correct_values out 2) of the new"
 ((exit_status == 2 && $(count_correct_values out 2) == 0)) && report_pass "$summary"

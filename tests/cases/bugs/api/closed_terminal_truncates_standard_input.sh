@@ -33,15 +33,15 @@ start_run() {
   job_pid=$!
 }
 start_run
-wait_until 20 test -e has_started || report_setup_error "rank 0 did not start: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -e has_started || report_setup_error "rank 0 did not start: $(tail -n 1 stderr)"
 if ! is_control; then
   kill -HUP $job_pid
   wait $job_pid 2> /dev/null
   start_run
-  wait_until 15 grep -q reattached stderr || report_setup_error "the repeated command did not reattach: $(tail -n 1 stderr)"
+  wait_until $hang_timeout grep -q reattached stderr || report_setup_error "the repeated command did not reattach: $(tail -n 1 stderr)"
 fi
 touch may_continue
-wait_until 20 has_no_background_jobs || report_setup_error "the job did not end"
+wait_until $hang_timeout has_no_background_jobs || report_setup_error "the job did not end"
 wait_for_job
 ((exit_status != 0)) && ! is_control && report_pass "exit status $exit_status: $(tail -n 1 stderr)"
 require_success "the run"

@@ -21,7 +21,7 @@ mpicxx.metacomm model.cc -o model || report_setup_error "model.cc does not compi
 write_local_site 0
 is_control || echo 'abi = "ppc32"' >> sites.toml
 printf '[[site]]\nname = "campus"\nworkers = 1\n' >> sites.toml
-run_job 40 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 ((exit_status >= 1 && exit_status <= 3)) && report_pass "exit status $exit_status: $(tail -n 1 stderr)"
 require_success "the run"
 [ "$(cat stdout)" = 10 ] && report_pass "the handler got all 10 results"

@@ -30,7 +30,7 @@ int main(int argument_count, char** arguments) {
 C
 compile_program model.c model -lm
 ulimit -c 0
-run_job 50 --workers 3 -- ./model "${CONTROL:-0}"
+run_job $hang_timeout --workers 3 -- ./model "${CONTROL:-0}"
 summary="exit status $exit_status, with $(count_saved_rows out) of 30 results"
 grep -q 'signal 8' stderr && report_failure "$summary: $(grep 'signal 8' stderr | tail -1)"
 ((exit_status == 0)) || report_setup_error "$summary"

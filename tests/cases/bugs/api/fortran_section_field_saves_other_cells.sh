@@ -39,7 +39,7 @@ program model
 end program
 FORTRAN
 mpifort.metacomm -O2 model.f90 -o model || report_setup_error "model.f90 does not compile"
-run_job 50 --workers 1 -- ./model
+run_job $hang_timeout --workers 1 -- ./model
 ((exit_status != 0 && !${CONTROL:-0})) && grep -q mc_describe_field stderr && report_pass "the description is refused"
 ((exit_status == 0)) || report_setup_error "exit status $exit_status"
 values=$(metacomm export out 2> /dev/null | tail -1 | cut -d, -f3-8)

@@ -30,7 +30,7 @@ int main(int argument_count, char** arguments) {
 }
 C
 compile_program model.c model
-run_job 50 --workers 2 -- ./model $((${CONTROL:-0} ? 1 : 3))
+run_job $hang_timeout --workers 2 -- ./model $((${CONTROL:-0} ? 1 : 3))
 summary="exit status $exit_status, with $(count_saved_rows out) of 200 results $(metacomm export out --status failed 2> /dev/null | sed -n 2p)"
 ((exit_status == 0)) && report_pass "$summary"
 ((exit_status == 1)) || report_setup_error "$summary"

@@ -24,7 +24,7 @@ write_sites() {
     "$1" "$([ -n "${CONTROL:-}" ] && echo x86_64 || echo ppc32)" > sites.toml
 }
 write_sites lab
-timeout -k 5 50 metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 50
 metacomm cancel out > /dev/null 2>&1 || report_setup_error "cancel failed"
@@ -32,7 +32,7 @@ wait $run_pid
 
 write_sites legacy
 touch has_resumed
-resume_job 40 --config sites.toml -- ./model
+resume_job $hang_timeout --config sites.toml -- ./model
 summary="exit status $exit_status, with $(count_correct_values out 1) of 200 correct results"
 ((exit_status == 0 && $(count_correct_values out 1) == 200)) && report_pass "$summary"
 report_failure "$summary: $(grep -o -m 1 'differs from[^.]*' stderr)"

@@ -25,7 +25,7 @@ int main(void) {
 C
 compile_program model.c model
 start_job() {
-  timeout -k 5 50 metacomm run --quiet --workers 4 --output out -- ./model > stdout 2> stderr &
+  timeout -k 5 $hang_timeout metacomm run --quiet --workers 4 --output out -- ./model > stdout 2> stderr &
   run_pid=$!
 }
 list_saved_results() { metacomm export out 2> /dev/null | grep ',saved,' | sort; }
@@ -42,7 +42,7 @@ if [ -n "${KILLS_MASTER:-}" ]; then
   kill_master out
   wait_for_saved_count out 250
 fi
-wait_until 30 has_status out "status['state'] == 'running'" || report_setup_error "the job does not resume: $(tail -n 1 stderr)"
+wait_until $hang_timeout has_status out "status['state'] == 'running'" || report_setup_error "the job does not resume: $(tail -n 1 stderr)"
 touch may_end
 wait $run_pid
 exit_status=$?

@@ -26,7 +26,7 @@ int main(int argument_count, char** arguments) {
 C
 compile_program model.c model
 printf '[[site]]\nname = "lab"\nworkers = 0\n[[site]]\nname = "legacy"\nworkers = 4\nabi = "ppc32"\n' > sites.toml
-run_job 50 --config sites.toml -- ./model "${CONTROL:-0}"
+run_job $hang_timeout --config sites.toml -- ./model "${CONTROL:-0}"
 ((exit_status == 1)) || report_setup_error "exit status $exit_status"
 metacomm export out 2> /dev/null | grep ',failed,' > failures || report_setup_error "no unit has failed"
 awk -F, '!index($0, sprintf("field %s: value 5%09d ", $1 % 2 ? "seed" : "volume", $1))' failures > wrong_failures

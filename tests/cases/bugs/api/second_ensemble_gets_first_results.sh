@@ -33,7 +33,7 @@ int main(int argument_count, char** arguments) {
 }
 C
 compile_program model.c model
-run_job 50 --workers 2 -- ./model "${CONTROL:-0}"
+run_job $hang_timeout --workers 2 -- ./model "${CONTROL:-0}"
 read -r call_status sum < <(tail -1 stdout) || report_setup_error "the scenario's call did not return; exit status $exit_status"
 summary="the scenario's call returned $call_status with the sum $sum (expected 51225); exit status $exit_status"
 ((call_status != 0 || sum == 51225)) && report_pass "$summary"

@@ -46,17 +46,17 @@ start_node() {
 }
 echo 1 > scale.txt
 start_node
-timeout -k 5 50 metacomm run --quiet --job job --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --job job --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 30
 metacomm cancel out > /dev/null 2>&1 || report_setup_error "cancel failed"
 wait $run_pid
 echo 2 > scale.txt
 if [ -n "${CONTROL:-}" ]; then kill $node_pid; wait $node_pid; start_node; fi
-timeout -k 5 50 metacomm run --quiet --job job --output out --recompute -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --job job --output out --recompute -- ./model > stdout 2> stderr &
 run_pid=$!
 has_new_result() { (($(count_correct_values out 2) > 0)); }
-wait_until 30 has_new_result || report_setup_error "revision 2 has no result: $(tail -n 1 stderr)"
+wait_until $hang_timeout has_new_result || report_setup_error "revision 2 has no result: $(tail -n 1 stderr)"
 touch has_resumed
 wait $run_pid
 exit_status=$?

@@ -25,11 +25,11 @@ compile_program model.c model
 printf '#!/bin/sh\nulimit -c 0\n%s ./model "$@"\n' "${CONTROL:+exec}" > model.sh
 chmod +x model.sh
 touch pids
-timeout -k 5 55 metacomm run --quiet --workers 2 --output out -- ./model.sh > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out -- ./model.sh > stdout 2> stderr &
 run_pid=$!
 has_attempt() { (($(wc -l < pids) >= $1)); }
 for attempt in 1 2 3; do
-  wait_until 20 has_attempt $attempt || report_setup_error "attempt $attempt did not start"
+  wait_until $hang_timeout has_attempt $attempt || report_setup_error "attempt $attempt did not start"
   kill -KILL "$(sed -n ${attempt}p pids)"
 done
 touch may_end

@@ -8,7 +8,7 @@ source "$library_directory/api_checkpoints.sh"
 compile_stepping_model
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 metacomm run --quiet --config sites.toml --output out -- ./model 1 100000 2> stderr &
-wait_until 20 has_start_count 1 || report_setup_error "the unit did not start"
+wait_until $hang_timeout has_start_count 1 || report_setup_error "the unit did not start"
 sleep 30
 worker_pid=$(get_start_field 1 4)
 kill -STOP "$worker_pid"
@@ -16,7 +16,7 @@ sleep 0.3
 ((${CONTROL:-0})) || find out/gateways -path '*/checkpoints/*' -delete
 kill -KILL "$worker_pid"
 for attempt in $(seq 2 14); do
-  wait_until 15 has_start_count $attempt || break
+  wait_until $hang_timeout has_start_count $attempt || break
   sleep 1
   kill -KILL "$(get_start_field $attempt 4)"
 done

@@ -30,7 +30,7 @@ has_started() { (($(wc -l < first_steps) >= $1)); }
 for allocation in 1 2 3 4 5 6; do
   export "$(is_control && echo PBS_JOBID || echo JOB_ID)=$((52000 + allocation))"
   start_job --config sites.toml -- ./model
-  wait_until 30 has_started $allocation || report_setup_error "the member has not started in allocation $allocation"
+  wait_until $hang_timeout has_started $allocation || report_setup_error "the member has not started in allocation $allocation"
   sleep 4
   metacomm cancel out > /dev/null 2>&1
   wait_for_job

@@ -31,8 +31,8 @@ compile_program model.c model
 # The observer ignores paths below /proc.
 barrier_path=/proc/$$/cwd/barrier
 metacomm run --quiet --config sites.toml --output out -- ./model $barrier_path "${CONTROL:-0}" 2> stderr &
-wait_until 30 has_status out "sum(unit['age_seconds'] > 6 for unit in status['running_units']) == 4" ||
+wait_until $hang_timeout has_status out "sum(unit['age_seconds'] > 6 for unit in status['running_units']) == 4" ||
   report_setup_error "four units have not run for 6 s: $(query_status out "status['running_units']")"
 touch $barrier_path
-wait_until 30 has_status out "status['state'] == 'complete'" && report_pass "the job is complete"
+wait_until $hang_timeout has_status out "status['state'] == 'complete'" && report_pass "the job is complete"
 report_failure "$(query_status out "status['saved_count'], 'of 30 units are saved; the job is', status['state'], status['message']")"

@@ -33,12 +33,12 @@ TOML
 arguments=('{forcing}')
 ((${CONTROL:-0})) && arguments=(rain_0.txt '{forcing}')
 run_model() {
-  timeout 50 metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint state.rst \
+  timeout $hang_timeout metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint state.rst \
     --output-column sum=sum.txt -- ./model.sh "${arguments[@]}" 2> stderr
 }
 run_model &
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*' 2> /dev/null)" ]; }
-wait_until 30 has_checkpoint || report_setup_error "no checkpoint was stored"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored"
 sleep 2
 metacomm cancel out > /dev/null
 wait

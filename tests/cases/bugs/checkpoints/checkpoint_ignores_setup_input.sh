@@ -49,10 +49,10 @@ working_directory = "$PWD/campus"
 TOML
 read_time=in_main
 ((${CONTROL:-0})) && read_time=in_unit
-run_model() { timeout 50 metacomm run --quiet --config sites.toml --output out -- "$PWD/model" $read_time 2> stderr; }
+run_model() { timeout $hang_timeout metacomm run --quiet --config sites.toml --output out -- "$PWD/model" $read_time 2> stderr; }
 run_model &
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*' 2> /dev/null)" ]; }
-wait_until 30 has_checkpoint || report_setup_error "no checkpoint was stored"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored"
 sleep 2
 metacomm cancel out > /dev/null
 wait

@@ -25,11 +25,11 @@ until [ "\$SLURM_JOB_ID" != 1 ]; do sleep 0.1; done
 read word volume < volume.rst
 printf \$((volume + 10 * RAIN_SCALE))
 SCRIPT
-timeout -k 5 150 metacomm run --quiet --config sites.toml --output out --table table.csv --checkpoint volume.rst \
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out --table table.csv --checkpoint volume.rst \
   -- sh model.sh '{x}' 2> stderr &
 run_pid=$!
-wait_until 60 has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -n 1 stderr)"
-wait_until 10 has_status out "status['running_count'] and not status['sites'][1]['startable_count']"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -n 1 stderr)"
+wait_until $hang_timeout has_status out "status['running_count'] and not status['sites'][1]['startable_count']"
 [ -n "${CONTROL:-}" ] || echo 2 > scale
 scancel 1
 wait "$run_pid"

@@ -27,7 +27,7 @@ mkdir work is_full
 printf 'member\n0\n' > members.csv
 checkpoint_option=(--checkpoint state.rst)
 ((${CONTROL:-0})) && checkpoint_option=()
-LC_ALL=C run_job 60 --workers 1 --table members.csv "${checkpoint_option[@]}" --output-column total=total.txt -- \
+LC_ALL=C run_job $hang_timeout --workers 1 --table members.csv "${checkpoint_option[@]}" --output-column total=total.txt -- \
   ./model.sh '{member}' "$PWD"
 
 total=$(metacomm export out 2> /dev/null |

@@ -44,9 +44,9 @@ int main(int argument_count, char** arguments) {
 }
 C
 compile_program model.c model
-timeout -k 5 60 metacomm run --quiet --workers 1 --output out -- ./model "${CONTROL:-0}" > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 1 --output out -- ./model "${CONTROL:-0}" > stdout 2> stderr &
 run_pid=$!
-wait_until 30 test -s pids || report_setup_error "no unit has started"
+wait_until $hang_timeout test -s pids || report_setup_error "no unit has started"
 kill -TERM "$(head -n 1 pids)"
 touch may_continue
 wait $run_pid || report_setup_error "the run has exit status $?: $(tail -n 1 stderr)"

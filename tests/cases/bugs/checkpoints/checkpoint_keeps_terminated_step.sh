@@ -34,11 +34,11 @@ int main(int argument_count, char** arguments) {
 SOURCE
 compile_program model.c model
 touch trace
-timeout 90 metacomm run --quiet --workers 1 --output out -- ./model $((1 - ${CONTROL:-0})) 2> stderr &
+timeout $hang_timeout metacomm run --quiet --workers 1 --output out -- ./model $((1 - ${CONTROL:-0})) 2> stderr &
 run_pid=$!
-wait_until 20 grep -q 1 trace || report_setup_error "the unit did not start"
+wait_until $hang_timeout grep -q 1 trace || report_setup_error "the unit did not start"
 worker_pid=$(list_pids out "process['role'] == 'worker'")
-wait_until 20 grep -q 3 trace || report_setup_error "the unit did not reach step 3"
+wait_until $hang_timeout grep -q 3 trace || report_setup_error "the unit did not reach step 3"
 sleep 0.5
 list_process_tree() {
   local child_pid

@@ -23,7 +23,7 @@ SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit volume.rst -- sh model.sh {x}
-wait_until 30 test -s progress.log || report_setup_error "the member has not reached day 2 within 30 s"
+wait_until $hang_timeout test -s progress.log || report_setup_error "the member has not reached day 2 within $hang_timeout s"
 sleep 9
 kill -KILL $(list_pids out "process['role'] == 'worker'") || report_setup_error "the worker does not run"
 release_barrier

@@ -22,16 +22,16 @@ chmod +x model.sh
 printf 'member\n0\n' > members.csv
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch trace
-timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input model:. \
+timeout $hang_timeout metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input model:. \
   --checkpoint flows --checkpoint-commit 'flows/day_*.txt' --output-file 'flows/day_*.txt' -- ./model.sh '{member}' "$PWD" 2> stderr &
 run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*' 2> /dev/null)" ]; }
-wait_until 30 has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -1 stderr)"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -1 stderr)"
 sleep 2
 if ((!${CONTROL:-0})); then
   kill -KILL $(list_pids out "process['role'] == 'worker'")
   has_second_attempt() { (($(grep -c attempt trace) >= 2)); }
-  wait_until 30 has_second_attempt || report_setup_error "the member did not run again"
+  wait_until $hang_timeout has_second_attempt || report_setup_error "the member did not run again"
 fi
 touch release
 wait $run_pid || report_setup_error "the run has exit status $?"

@@ -26,17 +26,17 @@ chmod +x model.sh
 printf 'member\n0\n' > members.csv
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch trace
-timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input state \
+timeout $hang_timeout metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input state \
   --checkpoint state --checkpoint-commit consumed --output-column total=total.txt -- ./model.sh '{member}' "$PWD" 2> stderr &
 run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*')" ]; }
-wait_until 30 grep -q waiting trace || report_setup_error "the member did not reach its third event"
+wait_until $hang_timeout grep -q waiting trace || report_setup_error "the member did not reach its third event"
 sleep 8
 has_checkpoint || report_setup_error "no checkpoint was stored"
 if ((!${CONTROL:-0})); then
   kill -KILL $(list_pids out "process['role'] == 'worker'")
   has_second_attempt() { (($(grep -c attempt trace) >= 2)); }
-  wait_until 30 has_second_attempt || report_setup_error "the member did not run again"
+  wait_until $hang_timeout has_second_attempt || report_setup_error "the member did not run again"
 fi
 touch release
 wait $run_pid

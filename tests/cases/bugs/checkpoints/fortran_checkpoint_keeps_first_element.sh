@@ -48,11 +48,11 @@ end program
 FORTRAN
 mpifort.metacomm -O2 model.f90 -o model || report_setup_error "model.f90 does not compile"
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
-timeout -k 5 55 metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*checkpoints/*' -type f -name '[0-9]*' ! -name '*.*' 2> /dev/null)" ]; }
-has_checkpoint_or_ended() { has_checkpoint || ! kill -0 $run_pid 2> /dev/null; }
-wait_until 30 has_checkpoint_or_ended || report_setup_error "no checkpoint was stored"
+has_checkpoint_or_ended() { has_checkpoint || ! is_job_running $run_pid; }
+wait_until $hang_timeout has_checkpoint_or_ended || report_setup_error "no checkpoint was stored"
 ((${CONTROL:-0})) || kill -KILL $(list_pids out "process['role'] == 'worker'") 2> /dev/null
 wait $run_pid
 exit_status=$?

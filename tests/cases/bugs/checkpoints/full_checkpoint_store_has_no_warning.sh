@@ -30,7 +30,7 @@ compile_program model.c model
 write_local_site 24 'checkpoint_interval = "200ms"' "spool_size = \"$(is_control && echo 64MiB || echo 1GB)\""
 echo 'gateways = 1' >> sites.toml
 start_job --config sites.toml -- ./model
-wait_until 20 has_status out "status['running_count'] == 24" || report_setup_error "the units have not started"
+wait_until $hang_timeout has_status out "status['running_count'] == 24" || report_setup_error "the units have not started"
 sleep 8
 warning_count=0
 for _ in {1..20}; do

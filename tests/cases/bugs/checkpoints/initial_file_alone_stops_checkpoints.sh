@@ -27,7 +27,7 @@ SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit day.rst -- sh model.sh '{x}'
-wait_until 30 grep -qsx 4 progress.log || report_setup_error "the member has not reached its barrier within 30 s"
+wait_until $hang_timeout grep -qsx 4 progress.log || report_setup_error "the member has not reached its barrier within $hang_timeout s"
 kill_worker_after_checkpoint "day 4"
 release_barrier
 wait_for_job

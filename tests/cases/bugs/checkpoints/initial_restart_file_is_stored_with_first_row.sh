@@ -24,7 +24,7 @@ SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
-wait_until 30 grep -qsx 2 progress.log || report_setup_error "the member has not reached day 2 within 30 s"
+wait_until $hang_timeout grep -qsx 2 progress.log || report_setup_error "the member has not reached day 2 within $hang_timeout s"
 wait_until 8 has_checkpoint_with "day 1"
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
 release_barrier

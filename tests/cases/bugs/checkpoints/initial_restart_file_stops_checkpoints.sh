@@ -22,7 +22,7 @@ SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
-wait_until 45 grep -qs 6 progress.log || report_setup_error "the member has not reached day 6 within 45 s"
+wait_until $hang_timeout grep -qs 6 progress.log || report_setup_error "the member has not reached day 6 within $hang_timeout s"
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
 release_barrier
 wait_for_job

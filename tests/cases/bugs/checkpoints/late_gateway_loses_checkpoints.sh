@@ -20,7 +20,7 @@ start_gateway() { metacomm gateway --job out --index "$1" --host 127.0.0.$(($1 +
 # start_job DELAY_SECONDS starts every process, and the second gateway after that delay.
 start_job() {
   metacomm run --quiet --config sites.toml --output out -- ./model 4 400 2> stderr &
-  wait_until 20 has_status out "status['state'] in ('starting', 'running', 'stalled')" ||
+  wait_until $hang_timeout has_status out "status['state'] in ('starting', 'running', 'stalled')" ||
     report_setup_error "the master did not start: $(tail -1 stderr)"
   start_gateway 0
   metacomm worker --job out --host 127.0.0.4 --count 4 -- ./model 4 400 &> /dev/null &
@@ -28,7 +28,7 @@ start_job() {
   start_gateway 1
 }
 start_job 0
-wait_until 20 has_start_count 4 || report_setup_error "4 units did not start"
+wait_until $hang_timeout has_start_count 4 || report_setup_error "4 units did not start"
 sleep 10
 metacomm cancel out > /dev/null
 kill -KILL $(jobs -pr) 2> /dev/null
@@ -36,7 +36,7 @@ wait 2> /dev/null
 sleep 1
 (($(find out/gateways -path '*/checkpoints/*' | wc -l) >= 4)) || report_setup_error "some units have no checkpoint"
 start_job $((${CONTROL:-0} ? 0 : 6))
-wait_until 60 has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"
+wait_until $hang_timeout has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"
 
 restarted_count=$(count_saved_rows out '$3 == 0')
 summary="$restarted_count of 4 units were computed again from step 0; attempts after the resume (unit, site, step):"

@@ -19,7 +19,7 @@ printf 'member\n0\n' > members.csv
 printf '[[site]]\nname = "lab"\nworkers = 0\n' > sites.toml
 metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint state.rst \
   --checkpoint-signal USR1 -- ./model.sh '{member}' "$PWD" 2> stderr &
-wait_until 20 has_status out "status['state'] in ('running', 'stalled')" || report_setup_error "the job did not start"
+wait_until $hang_timeout has_status out "status['state'] in ('running', 'stalled')" || report_setup_error "the job did not start"
 for host in 1 2 3 4 5 6 7 8; do
   rm -f is_slow
   ((host == 3 && !${CONTROL:-0})) && touch is_slow

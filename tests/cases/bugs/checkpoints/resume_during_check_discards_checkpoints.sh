@@ -36,14 +36,14 @@ printf '%s\n' 'checkpoint_interval = "300ms"' "${CONTROL:+result_tolerance = inf
   '[[site]]' 'name = "away"' 'workers = 3' 'command_prefix = ["env", "BASIN=/data/basin"]' > sites.toml
 # The observer ignores paths below /proc.
 barrier_path=/proc/$$/cwd/barrier
-resume_job 60 --config sites.toml -- ./model $barrier_path &
+resume_job $hang_timeout --config sites.toml -- ./model $barrier_path &
 run_pid=$!
-wait_until 30 has_status out "sum(unit['site'] == 'away' and unit['age_seconds'] > 7 for unit in status['running_units']) == 3" ||
+wait_until $hang_timeout has_status out "sum(unit['site'] == 'away' and unit['age_seconds'] > 7 for unit in status['running_units']) == 3" ||
   report_setup_error "site away has not run three units for 7 s"
 metacomm cancel out > /dev/null || report_setup_error "cancel failed"
 wait $run_pid
 touch $barrier_path
-resume_job 60 --config sites.toml -- ./model $barrier_path
+resume_job $hang_timeout --config sites.toml -- ./model $barrier_path
 ((exit_status == 0)) || report_setup_error "the resume has exit status $exit_status: $(tail -n 1 stderr)"
 
 continued_count=$(metacomm export out --provenance 2> /dev/null | "$python" -c \

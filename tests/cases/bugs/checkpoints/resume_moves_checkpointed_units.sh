@@ -19,14 +19,14 @@ start_job() {
   run_pid=$!
 }
 start_job 2
-wait_until 20 has_start_count 6 || report_setup_error "6 units did not start"
+wait_until $hang_timeout has_start_count 6 || report_setup_error "6 units did not start"
 sleep 20
 metacomm cancel out > /dev/null
 wait $run_pid
 (($(find out/gateways -path '*/checkpoints/*' | wc -l) >= 6)) || report_setup_error "some units have no checkpoint"
 ((${CONTROL:-0})) || touch late
 start_job 4
-wait_until 80 has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"
+wait_until $hang_timeout has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"
 
 restarted_count=$(count_saved_rows out '$3 == 0')
 summary="$restarted_count of 6 units were computed again from step 0; attempts after the resume (unit, site, step):"

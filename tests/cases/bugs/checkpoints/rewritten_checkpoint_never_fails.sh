@@ -25,8 +25,8 @@ metacomm run --quiet --config sites.toml --output out --table members.csv --chec
   ./model.sh '{member}' "$PWD/starts" $((1 - ${CONTROL:-0})) 2> stderr &
 run_pid=$!
 count_continuations() { grep -c '^2 5$' starts; }
-has_ended_or_looped() { ! kill -0 $run_pid 2> /dev/null || (($(count_continuations) >= 40)); }
-wait_until 100 has_ended_or_looped || report_setup_error "only $(count_continuations) attempts within 100 s"
+has_ended_or_looped() { ! is_job_running $run_pid || (($(count_continuations) >= 40)); }
+wait_until $hang_timeout has_ended_or_looped || report_setup_error "only $(count_continuations) attempts within $hang_timeout s"
 
 summary="$(count_continuations) attempts started at step 5;"
 summary+=" $(query_status out "'state {state}, saved_count {saved_count}, failed_count {failed_count}'.format(**status)")"

@@ -24,7 +24,7 @@ printf \$day
 SCRIPT
 # interrupt_after DAY TEXT kills the worker after DAY, once a checkpoint has TEXT, or else 8 s later.
 interrupt_after() {
-  wait_until 30 grep -qsx "$1" progress.log || report_setup_error "the member has not reached day $1 within 30 s"
+  wait_until $hang_timeout grep -qsx "$1" progress.log || report_setup_error "the member has not reached day $1 within $hang_timeout s"
   wait_until 8 has_checkpoint_with "$2"
   kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
 }

@@ -20,7 +20,7 @@ options=(--checkpoint spinup.rst --checkpoint history.rst --checkpoint forecast.
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv "${options[@]}" --checkpoint-commit '*.rst' -- sh model.sh '{x}'
-wait_until 30 grep -qs forecast progress.log || report_setup_error "the last stage has not begun within 30 s"
+wait_until $hang_timeout grep -qs forecast progress.log || report_setup_error "the last stage has not begun within $hang_timeout s"
 sleep 6
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
 release_barrier

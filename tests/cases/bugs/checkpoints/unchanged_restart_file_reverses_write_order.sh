@@ -33,10 +33,10 @@ interrupt_after() {
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit day.rst -- sh model.sh '{x}'
-wait_until 30 grep -qsx 2 progress.log || report_setup_error "the member has not reached day 2 within 30 s"
+wait_until $hang_timeout grep -qsx 2 progress.log || report_setup_error "the member has not reached day 2 within $hang_timeout s"
 interrupt_after "day 1"
 touch killed
-wait_until 30 test -e rain || report_setup_error "the member has not reached day 3 within 30 s"
+wait_until $hang_timeout test -e rain || report_setup_error "the member has not reached day 3 within $hang_timeout s"
 interrupt_after "volume 10"
 release_barrier
 wait_for_job

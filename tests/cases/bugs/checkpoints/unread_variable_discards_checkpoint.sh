@@ -27,9 +27,9 @@ C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 write_local_site 1 'checkpoint_interval = "300ms"'
 ALLOCATION_START=08:00 start_job --config sites.toml -- ./model
-wait_until 30 grep -qsx 40 steps.log || report_setup_error "the member has not reached step 40 within 30 s"
+wait_until $hang_timeout grep -qsx 40 steps.log || report_setup_error "the member has not reached step 40 within $hang_timeout s"
 cancel_job_after 0
 release_barrier
-ALLOCATION_START=$(is_control && echo 08:00 || echo 20:00) resume_job 30 --config sites.toml -- ./model
+ALLOCATION_START=$(is_control && echo 08:00 || echo 20:00) resume_job $hang_timeout --config sites.toml -- ./model
 require_success "the resume"
 report_job_outcome '$3 > 0' "were computed again from step 0"

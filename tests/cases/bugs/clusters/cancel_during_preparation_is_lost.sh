@@ -7,23 +7,23 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 2 > table.csv
 arguments=(--workers 2 --table table.csv -- sh -c 'sleep 0.3; echo {x}')
-run_job 30 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 
 # The check waits for a lock, which stands for the time that many saved results take.
 exec {lock_descriptor}> check.lock
 flock $lock_descriptor
 seq 3 60 >> table.csv
-timeout -k 5 40 metacomm run --quiet --output out --append \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --append \
   --check "echo >> $work_directory/check.log; flock -s $work_directory/check.lock true" "${arguments[@]}" \
   > stdout 2> stderr {lock_descriptor}>&- &
 run_pid=$!
-wait_until 20 test -s check.log || report_setup_error "the check has not started"
+wait_until $hang_timeout test -s check.log || report_setup_error "the check has not started"
 if [ -n "${CONTROL:-}" ]; then
   flock -u $lock_descriptor
   wait_for_saved_count out 4
 fi
-timeout 30 metacomm cancel out > cancel.log 2>&1 &
+timeout $hang_timeout metacomm cancel out > cancel.log 2>&1 &
 cancel_pid=$!
 # A cancel that waits for the launcher is correct too.
 wait_until 5 test -s cancel.log

@@ -23,10 +23,10 @@ cat "$TMPDIR"/steps/*
 SCRIPT
 chmod +x model.sh
 (echo x; seq 6) > table.csv
-timeout -k 5 80 metacomm run --quiet --workers 2 --output out --table table.csv --output-column values=- -- \
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 2 --output out --table table.csv --output-column values=- -- \
   "$PWD/model.sh" {x} 2> stderr &
 run_pid=$!
-wait_until 30 compgen -G "$TMPDIR/*/steps/3" > /dev/null || report_setup_error "no member started: $(tail -n 1 stderr)"
+wait_until $hang_timeout compgen -G "$TMPDIR/*/steps/3" > /dev/null || report_setup_error "no member started: $(tail -n 1 stderr)"
 "${container[@]}" metacomm worker --job out -- $(cat out/table_program) > worker.log 2>&1 &
 wait $run_pid
 exit_status=$?

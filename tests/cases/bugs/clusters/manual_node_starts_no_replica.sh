@@ -23,5 +23,5 @@ for host in 127.0.0.{2,3}; do
 done
 run_on_host 127.0.0.1 metacomm run --quiet --job "$work_directory/job" --output "$output_directory" -- "${program[@]}" > 127.0.0.1.log 2>&1 &
 command_pid=$!
-wait_for_exit 40 && [ $exit_status = 0 ] && report_pass "the job is complete"
+wait_for_exit $hang_timeout && [ $exit_status = 0 ] && report_pass "the job is complete"
 report_failure "exit status $exit_status: $(query_host_status 127.0.0.1 "status['state'], status['message']")"

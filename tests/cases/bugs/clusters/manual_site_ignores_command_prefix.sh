@@ -29,10 +29,10 @@ if ! metacomm init --config sites.toml --job job > init.log 2>&1; then
   grep -q command_prefix init.log && report_pass "the configuration is refused: $(tail -n 1 init.log)"
   report_setup_error "init failed: $(tail -n 1 init.log)"
 fi
-timeout -k 5 60 metacomm run --quiet --job job --output out --table table.csv -- "$PWD/model.sh" {x} > run.log 2>&1 &
+timeout -k 5 $hang_timeout metacomm run --quiet --job job --output out --table table.csv -- "$PWD/model.sh" {x} > run.log 2>&1 &
 run_pid=$!
 if [ -z "${CONTROL:-}" ]; then
-  wait_until 20 test -s out/table_program || report_setup_error "the run did not start: $(tail -n 1 run.log)"
+  wait_until $hang_timeout test -s out/table_program || report_setup_error "the run did not start: $(tail -n 1 run.log)"
   metacomm node --job job --host 127.0.0.2 --output host_data -- $(cat out/table_program) > node.log 2>&1 &
 fi
 wait $run_pid

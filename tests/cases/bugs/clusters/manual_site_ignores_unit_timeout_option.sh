@@ -19,7 +19,7 @@ TOML
 printf '%s\n' seconds 0 0 0 100 > table.csv
 
 metacomm init --config sites.toml --job job > init.log 2>&1 || report_setup_error "init failed: $(tail -n 1 init.log)"
-timeout -k 5 45 metacomm run --quiet --job job "${options[@]}" --output out --table table.csv -- sleep {seconds} 2> run.log &
+timeout -k 5 $hang_timeout metacomm run --quiet --job job "${options[@]}" --output out --table table.csv -- sleep {seconds} 2> run.log &
 run_pid=$!
 if ! wait_until 20 test -s out/table_program; then
   grep -q -e --unit-timeout run.log && report_pass "the option is refused: $(tail -n 1 run.log)"
@@ -32,4 +32,4 @@ exit_status=$?
 summary="exit status $exit_status, $(query_status out "status['saved_count'], 'saved,', status['failed_count'], 'failed'")"
 has_status out "status['saved_count'] == 3" || report_setup_error "$summary"
 ((exit_status == 1)) && report_pass "$summary"
-report_failure "after 45 s with a timeout of 1 s: $summary"
+report_failure "after $hang_timeout s with a timeout of 1 s: $summary"

@@ -20,10 +20,10 @@ TOML
 (echo x; seq 10) > table.csv
 
 metacomm init --config sites.toml --job job > init.log 2>&1 || report_setup_error "init failed: $(tail -n 1 init.log)"
-timeout -k 5 30 metacomm run --quiet --job job --output out --table table.csv -- "$PWD/model" {x} > run.log 2>&1 &
+timeout -k 5 $hang_timeout metacomm run --quiet --job job --output out --table table.csv -- "$PWD/model" {x} > run.log 2>&1 &
 run_pid=$!
-wait_until 20 test -s out/table_program || report_setup_error "the run did not start: $(tail -n 1 run.log)"
-timeout -k 5 30 metacomm node --job job --host 127.0.0.2 --output host_data -- $(cat out/table_program) > node.log 2>&1
+wait_until $hang_timeout test -s out/table_program || report_setup_error "the run did not start: $(tail -n 1 run.log)"
+timeout -k 5 $hang_timeout metacomm node --job job --host 127.0.0.2 --output host_data -- $(cat out/table_program) > node.log 2>&1
 node_status=$?
 wait $run_pid
 exit_status=$?

@@ -9,7 +9,7 @@ write_slurm_sites
 echo 'unobserved = { inputs = [], side_effects = false }' >> sites.toml
 sed -i 's/nodes = 1/nodes = 2/; s/^workers = 2/&\ncores_per_worker = 2/; 1i max_attempts = 1' sites.toml
 write_table 1
-run_job 60 --config sites.toml --table table.csv -- \
+run_job $hang_timeout --config sites.toml --table table.csv -- \
   sh -c "${CONTROL:+unset SLURM_HOSTFILE;} srun --nodes=2 --ntasks=2 printenv SLURMD_NODENAME 2>&1"
 [ $exit_status != 1 ] || report_pass "the request is refused"
 [ $exit_status = 0 ] || report_setup_error "the run has status $exit_status: $(tail -n 1 stderr)"

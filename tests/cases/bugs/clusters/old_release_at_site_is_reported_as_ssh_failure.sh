@@ -10,7 +10,7 @@ chmod +x old_metacomm
 write_ssh_site
 [ -n "${CONTROL:-}" ] || echo "metacomm_path = \"$work_directory/old_metacomm\"" >> sites.toml
 printf '%s\n' x 1 2 > table.csv
-run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" -- echo '{x}' 2> run.log
 exit_status=$?
 ((exit_status == 0)) && report_pass "the run has status 0"

@@ -9,7 +9,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 wet_seconds=100000
 [ -z "${CONTROL:-}" ] || wet_seconds=0
 awk -v wet=$wet_seconds 'BEGIN { print "seconds"; for (row = 0; row < 1000; ++row) print (row < 500 ? 0 : wet) }' > table.csv
-timeout -k 5 60 metacomm preflight --workers 2 --wait 20s --table table.csv -- sleep '{seconds}' > stdout 2> stderr
+timeout -k 5 $hang_timeout metacomm preflight --workers 2 --wait 20s --table table.csv -- sleep '{seconds}' > stdout 2> stderr
 exit_status=$?
 ((exit_status <= 1)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 if [ -n "${CONTROL:-}" ]; then

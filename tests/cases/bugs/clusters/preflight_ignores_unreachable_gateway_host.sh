@@ -23,7 +23,7 @@ first_port = $(choose_first_port)
 directory = "$PWD/lab"
 TOML
 write_table 100000
-timeout -k 5 90 metacomm preflight --wait 40s --config sites.toml --table table.csv -- sleep 0.1 > preflight.log 2>&1
+timeout -k 5 $hang_timeout metacomm preflight --wait 40s --config sites.toml --table table.csv -- sleep 0.1 > preflight.log 2>&1
 exit_status=$?
 
 summary="127.0.0.2 is down: exit status $exit_status, $(grep -E '^site lab|problem' preflight.log | paste -s)"

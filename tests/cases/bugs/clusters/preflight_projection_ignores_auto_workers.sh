@@ -12,10 +12,10 @@ printf '[[site]]\nname = "lab"\nworkers = %s\n' "$workers" > sites.toml
 (echo x; seq 160) > table.csv
 arguments=(--config sites.toml --table table.csv -- sh -c 'sleep 0.5; printf {x}')
 
-timeout -k 5 50 metacomm preflight --wait 20s "${arguments[@]}" > preflight.log 2>&1 ||
+timeout -k 5 $hang_timeout metacomm preflight --wait 20s "${arguments[@]}" > preflight.log 2>&1 ||
   report_setup_error "preflight failed: $(tail -n 1 preflight.log)"
 projection=$(grep -o 'time: .* units/s' preflight.log) || report_pass "preflight projects no rate"
-run_job 60 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 [ $exit_status = 0 ] || report_setup_error "the run has exit status $exit_status"
 
 projected_rate=$(awk '{ print $(NF - 1) }' <<< "$projection")

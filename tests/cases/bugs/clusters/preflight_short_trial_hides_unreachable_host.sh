@@ -21,7 +21,7 @@ TOML
 row_count=10
 [ -z "${CONTROL:-}" ] || row_count=100000
 write_table $row_count
-timeout -k 5 90 metacomm preflight --wait 40s --config sites.toml --table table.csv -- sh -c 'sleep 0.1; printf {x}' \
+timeout -k 5 $hang_timeout metacomm preflight --wait 40s --config sites.toml --table table.csv -- sh -c 'sleep 0.1; printf {x}' \
   > preflight.log 2>&1
 exit_status=$?
 

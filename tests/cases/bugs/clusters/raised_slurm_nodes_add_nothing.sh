@@ -9,12 +9,12 @@ write_slurm_sites
 write_table 4
 run_table() { exec metacomm run --quiet --config sites.toml --output out --table table.csv -- sh -c 'sleep 100; echo {x}'; }
 run_table 2> first.log &
-wait_until 60 has_status out "status['running_count'] == 2" || report_setup_error "the members have not started"
+wait_until $hang_timeout has_status out "status['running_count'] == 2" || report_setup_error "the members have not started"
 
 sed -i 's/nodes = 1/nodes = 2/' sites.toml
 [ -z "${CONTROL:-}" ] || sed -i 's/workers = 2/workers = 4/' sites.toml
 run_table 2> second.log &
-wait_until 30 grep -q 'job that is running' second.log || report_setup_error "the repeated command has no outcome"
+wait_until $hang_timeout grep -q 'job that is running' second.log || report_setup_error "the repeated command has no outcome"
 summary=$(grep 'job that is running' second.log | cut -c 1-170)
 [[ $summary == *slurm.nodes* || $summary == *'added 2 workers'* ]] && report_pass "$summary"
 report_failure "$summary"

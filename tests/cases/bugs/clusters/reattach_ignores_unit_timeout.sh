@@ -12,6 +12,6 @@ first_pid=$!
 wait_for_saved_count out 1
 { kill -KILL $first_pid && wait $first_pid; } 2> /dev/null
 [ -z "${CONTROL:-}" ] || metacomm cancel out > /dev/null
-resume_job 25 --unit-timeout 1s "${arguments[@]}"
+resume_job $hang_timeout --unit-timeout 1s "${arguments[@]}"
 ((exit_status == 1 || exit_status == 2)) && report_pass "the command has exit status $exit_status"
-report_failure "the member still ran after 25 s; the command printed: $(head -1 stderr)"
+report_failure "the member still ran after $hang_timeout s; the command printed: $(head -1 stderr)"

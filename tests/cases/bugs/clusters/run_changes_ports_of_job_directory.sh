@@ -20,10 +20,10 @@ CONFIG
 ip address add 192.0.2.1/32 dev lo || report_setup_error "ip failed"
 metacomm init --config sites.toml --job job > /dev/null || report_setup_error "init has failed"
 run_on_host 127.0.0.2 metacomm node --job "$work_directory/job" --output out -- "$work_directory/model" 10 1 10 2> node.log &
-run_on_origin timeout -k 5 25 metacomm run --quiet --job "$work_directory/job" --output out -- "$work_directory/model" 10 1 10 \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --job "$work_directory/job" --output out -- "$work_directory/model" 10 1 10 \
   2> run.log
 exit_status=$?
 ((exit_status == 0)) && report_pass "the manual site has computed the units"
 ((exit_status == 124)) || report_setup_error "the run has exit status $exit_status: $(tail -1 run.log)"
-report_failure "after 25 s, $(query_origin_status out "status['saved_count']") of 10 units are saved; the ports of" \
+report_failure "after $hang_timeout s, $(query_origin_status out "status['saved_count']") of 10 units are saved; the ports of" \
   "$(diff job/job.json "$origin_home/out/job/job.json" | grep -c '^<') addresses differ from those of the job directory"

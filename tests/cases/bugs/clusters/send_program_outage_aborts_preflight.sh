@@ -17,7 +17,7 @@ ssh_command = ["$work_directory/mock_ssh"]
 CONFIG
 [ -n "${CONTROL:-}" ] || echo 'send_program = true' >> sites.toml
 kill_host 127.0.0.2
-run_on_origin timeout -k 5 50 metacomm preflight --wait 5s --config "$work_directory/sites.toml" \
+run_on_origin timeout -k 5 $hang_timeout metacomm preflight --wait 5s --config "$work_directory/sites.toml" \
   -- "$work_directory/model" 10000 1 10 > report 2>&1
 exit_status=$?
 ((exit_status == 1 && $(grep -c '^site ' report) == 2)) && report_pass "both sites are reported"

@@ -10,7 +10,7 @@ printf 'import sys\nprint(int(sys.argv[-1]) * 2, end="")\n' > model.py
 [ -z "${CONTROL:-}" ] || chmod +x model.py
 write_ssh_sites 'hosts = ["127.0.0.1"]' "program = [\"$work_directory/venv/bin/python\", \"./model.py\"]"
 write_table 10
-run_job 50 --config sites.toml --table table.csv -- ./model '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'
 current_count=$(count_saved_rows out '$4 == 2 * $3')
 ((exit_status == 0 && current_count == 10)) && report_pass "ten results are those of model.py"
 report_failure "exit status $exit_status and $current_count results: $(tail -n 1 stderr)"

@@ -17,9 +17,9 @@ wait_for_saved_count out 1
 if [ -z "${CONTROL:-}" ]; then
   sed -i 's/^workers = 2/workers = 8/' sites.toml
   metacomm run "${arguments[@]}" 2> second.log &
-  wait_until 20 test -s second.log
+  wait_until $hang_timeout test -s second.log
   grep -q 'cannot take this configuration' second.log && report_pass "the extension is refused"
 fi
-wait_until 40 has_status out "status['sites'][1]['worker_count'] == 8" && report_pass "the site has 8 workers"
-report_failure "the site has $(query_status out "status['sites'][1]['worker_count']") workers 40 s after" \
+wait_until $hang_timeout has_status out "status['sites'][1]['worker_count'] == 8" && report_pass "the site has 8 workers"
+report_failure "the site has $(query_status out "status['sites'][1]['worker_count']") workers $hang_timeout s after" \
   "[$(head -n 1 second.log | cut -d ' ' -f 2-7)]; Slurm: [$(grep -oh -m 1 'srun: error.*' first.log second.log | head -n 1)]"

@@ -13,7 +13,7 @@ write_slurm_sites
 sed -i 's/"--time=10"/&, "--cpus-per-task=2"/' sites.toml
 [ -n "${CONTROL:-}" ] || sed -i 's/^workers = 2/workers = "auto"/' sites.toml
 write_table 32
-run_job 60 --config sites.toml --table table.csv -- sh -c 'sleep 0.5; printf $METACOMM_RANK'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh -c 'sleep 0.5; printf $METACOMM_RANK'
 [ $exit_status = 0 ] || report_setup_error "the run has exit status $exit_status: $(tail -n 1 stderr)"
 
 worker_count=$(metacomm export out 2> /dev/null | awk -F, '$2 == "saved" { print $4 }' | sort -u | wc -l)

@@ -16,8 +16,8 @@ metacomm run --quiet --config sites.toml --output out --table table.csv -- print
 echo $? > exit_status
 SCRIPT
 sbatch --quiet --nodes=2 --exclusive --time=10 --output=batch.log batch.sh || report_setup_error "sbatch failed"
-wait_until 20 test -d out || report_setup_error "the batch job did not start"
-wait_until 40 test -s exit_status
+wait_until $hang_timeout test -d out || report_setup_error "the batch job did not start"
+wait_until $hang_timeout test -s exit_status
 
 job_list=$(squeue -h --states=all -o '%i %T %r' | paste -sd ,)
 summary="workers = $workers: $(count_saved_rows out) of 8 members saved; Slurm jobs: $job_list"

@@ -15,7 +15,7 @@ touch hold
 metacomm run --quiet --config sites.toml --output out --table table.csv -- \
   sh -c 'echo >> "$0/trace"; while test -e "$0/hold"; do sleep 0.1; done; printf {x}' "$PWD" 2> stderr &
 run_pid=$!
-wait_until 30 has_two_started_members || report_setup_error "the members did not start: $(tail -n 1 stderr)"
+wait_until $hang_timeout has_two_started_members || report_setup_error "the members did not start: $(tail -n 1 stderr)"
 
 controller_pid=$(cat slurm/slurmctld.pid)
 kill -TERM "$controller_pid"
@@ -23,13 +23,13 @@ wait "$controller_pid"
 [ -n "${CONTROL:-}" ] || rm hold
 sleep 20
 slurmctld -D -i >> slurm/slurmctld.log 2>&1 &
-wait_until 15 has_controller || report_setup_error "slurmctld did not start again"
+wait_until $hang_timeout has_controller || report_setup_error "slurmctld did not start again"
 rm -f hold
 
-wait_until 20 has_exited $run_pid || report_failure "the run has not ended 20 s after the controller's return"
+wait_until $hang_timeout has_exited $run_pid || report_failure "the run has not ended $hang_timeout s after the controller's return"
 wait $run_pid
 exit_status=$?
 has_expected_results 2 || report_setup_error "the run has exit status $exit_status: $(tail -n 1 stderr)"
-wait_until 40 has_no_slurm_jobs && report_pass "no allocation remains"
-report_failure "exit status $exit_status, messages [$(cat stderr)]; 40 s after the controller's return, squeue lists" \
+wait_until $hang_timeout has_no_slurm_jobs && report_pass "no allocation remains"
+report_failure "exit status $exit_status, messages [$(cat stderr)]; $hang_timeout s after the controller's return, squeue lists" \
   "[$(squeue -h -o 'job %i %T, %L left')] with the steps [$(squeue -h --steps -o %i)]"

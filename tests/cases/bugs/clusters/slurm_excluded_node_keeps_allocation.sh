@@ -18,6 +18,6 @@ if [ -n "${CONTROL:-}" ]; then metacomm pause out; else metacomm exclude out "$n
 
 sleep 3
 saved_count=$(query_status out "status['saved_count']")
-wait_until 45 has_released_job "$job_id" && report_pass "job $job_id on $node was released"
+wait_until $hang_timeout has_released_job "$job_id" && report_pass "job $job_id on $node was released"
 report_failure "48 s after $node was excluded, squeue lists [$(squeue -h -o 'job %i %T on %N')]; saved_count went from" \
   "$saved_count to $(query_status out "status['saved_count'], 'and the state is', status['state']")"

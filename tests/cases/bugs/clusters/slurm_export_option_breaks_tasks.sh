@@ -7,7 +7,7 @@ start_slurm
 write_slurm_sites
 [ -n "${CONTROL:-}" ] || sed -i 's/"--time=10"/&, "--export=NONE"/' sites.toml
 write_table 4
-run_job 60 --config sites.toml --table table.csv -- /usr/bin/printf {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- /usr/bin/printf {x}
 
 allocation_count=$(squeue -h --states=all -o %i | wc -l)
 summary="exit status $exit_status after $allocation_count allocations: $(tail -n 1 stderr)"

@@ -23,16 +23,16 @@ write_table 10000
 metacomm run --quiet --config sites.toml --output out --table table.csv -- sleep 0.2 2> stderr &
 wait_for_saved_count out 10
 # One node can save those results before the other one's worker has started.
-wait_until 30 has_status out "status['sites'][1]['running_count'] == 2" || report_setup_error "fewer than 2 members run"
+wait_until $hang_timeout has_status out "status['sites'][1]['running_count'] == 2" || report_setup_error "fewer than 2 members run"
 if [ -z "${CONTROL:-}" ]; then
   pids=$(list_node_processes)
   kill -STOP $pids 2> /dev/null
   kill -KILL $pids 2> /dev/null
   scontrol update NodeName=node2 State=DOWN Reason=failure || report_setup_error "scontrol failed"
-  wait_until 30 has_status out "status['worker_death_count'] == 1" || report_setup_error "no worker has died"
+  wait_until $hang_timeout has_status out "status['worker_death_count'] == 1" || report_setup_error "no worker has died"
 fi
 metacomm pause out > /dev/null || report_setup_error "pause failed"
 
-wait_until 45 has_no_slurm_jobs && report_pass "the allocation was released"
-report_failure "45 s after the pause, $(query_status out "status['running_count']") members run," \
+wait_until $hang_timeout has_no_slurm_jobs && report_pass "the allocation was released"
+report_failure "$hang_timeout s after the pause, $(query_status out "status['running_count']") members run," \
   "and squeue lists [$(squeue -h -o 'job %i %T on %N')]"

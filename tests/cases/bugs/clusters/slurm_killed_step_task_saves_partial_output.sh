@@ -22,10 +22,10 @@ done
 SCRIPT
 printf '#!/bin/sh\n%s %s "$1"\ncp series.txt out.txt\n' "$launcher" "$PWD/model.sh" > member.sh
 chmod +x model.sh member.sh
-timeout -k 5 80 metacomm run --quiet --config sites.toml --output out --table table.csv --output-column values=out.txt -- \
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out --table table.csv --output-column values=out.txt -- \
   "$PWD/member.sh" {x} 2> stderr &
 run_pid=$!
-wait_until 40 test -s model_pids || report_setup_error "the second member did not start: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -s model_pids || report_setup_error "the second member did not start: $(tail -n 1 stderr)"
 kill -KILL "$(head -n 1 model_pids)" || report_setup_error "the model has already ended"
 wait $run_pid
 exit_status=$?

@@ -11,7 +11,7 @@ scontrol update PartitionName=batch MaxTime=$time_limit || report_setup_error "s
 write_slurm_sites
 sed -i 's/, options = \["--time=10"\]//' sites.toml
 write_table 20
-run_job 45 --config sites.toml --table table.csv -- sh -c 'sleep 0.2; printf {x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh -c 'sleep 0.2; printf {x}'
 
 allocation_count=$(squeue -h --states=all -o %i | wc -l)
 summary="MaxTime=$time_limit: exit status $exit_status after $elapsed_ms ms, $(count_saved_rows out) of 20 members saved"

@@ -15,7 +15,7 @@ launcher=srun
 printf '#!/bin/sh\nsleep 0.3\nprintf $(($1 * $(cat %s)))\n' "$PWD/basin/scale.txt" > model.sh
 printf '#!/bin/sh\n%s %s "$1"\n' "$launcher" "$PWD/model.sh" > member.sh
 chmod +x model.sh member.sh
-timeout -k 5 80 metacomm run --config sites.toml --output out --table table.csv -- "$PWD/member.sh" {x} 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --config sites.toml --output out --table table.csv -- "$PWD/member.sh" {x} 2> stderr &
 run_pid=$!
 wait_for_saved_count out 4
 echo 1000 > basin/scale.txt

@@ -11,11 +11,11 @@ start_slurm
 write_slurm_sites
 sed -i 's/"--time=10"/&, "--mem=400M"/; 1i max_attempts = 1' sites.toml
 printf 'megabytes\n%d\n1\n' $((${CONTROL:-0} ? 1 : 600)) > table.csv
-run_job 90 --config sites.toml --table table.csv -- \
+run_job $hang_timeout --config sites.toml --table table.csv -- \
   "$python" -c 'import sys, time; data = b"x" * (int(sys.argv[1]) << 20); time.sleep(4)' {megabytes}
 allocation_count=$(squeue -h --states=all | wc -l)
 [ $exit_status != 124 ] ||
-  report_failure "after 90 s and $allocation_count allocations, $(query_status out "status['saved_count']") of 2 units" \
+  report_failure "after $hang_timeout s and $allocation_count allocations, $(query_status out "status['saved_count']") of 2 units" \
     "are saved and $(query_status out "status['failed_count']") have failed, with max_attempts = 1"
 [ "$(count_saved_rows out '$1 == 1')" = 1 ] || report_failure "the small member is not saved; the status is $exit_status"
 report_pass "status $exit_status after $allocation_count allocations"

@@ -19,7 +19,7 @@ start_slurm
 write_slurm_sites
 echo "metacomm_path = \"$prefix/bin/metacomm\"" >> sites.toml
 write_table 4
-run_job 60 --config sites.toml --table table.csv -- printf {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- printf {x}
 
 summary="exit status $exit_status: $(grep -h -m 1 'execve' batch/*/logs/*.log 2> /dev/null || tail -n 1 stderr)"
 ((exit_status == 0)) && has_expected_results 4 && report_pass "$summary"

@@ -55,9 +55,9 @@ if [ -z "${CONTROL:-}" ]; then
 fi
 started_count=$(wc -l < started)
 has_started_more() { (($(wc -l < started) > started_count + 4)); }
-wait_until 30 has_started_more || report_failure "no member starts after 40 s of the cut; $started_count have started"
+wait_until $hang_timeout has_started_more || report_failure "no member starts after 40 s of the cut; $started_count have started"
 [ -n "${CONTROL:-}" ] || change_partition del $master_host 127.0.0.{1,2}
-wait_for_exit 120
+wait_for_exit $hang_timeout
 correct_count=$(run_on_host $master_host metacomm export "$output_directory" | awk -F, '$3 == 7 * ($1 + 1)' | wc -l)
 [ "$exit_status" = 0 ] && [ "$correct_count" = 220 ] ||
   report_failure "exit status $exit_status, $correct_count of 220 correct results: $(tail -n 2 run.log)"

@@ -14,6 +14,6 @@ variables=(SQUEUE_PARTITION=debug)
 [ -z "${CONTROL:-}" ] || variables=()
 env "${variables[@]}" metacomm run --quiet --config sites.toml --output out --table table.csv -- printf {x} 2> stderr &
 
-wait_until 40 grep -qs allocation_blocked events && report_pass "the event allocation_blocked was sent"
-report_failure "after 40 s, squeue lists [$(squeue -h -o 'job %i %T %r')], but there is no allocation_blocked, and" \
+wait_until $hang_timeout grep -qs allocation_blocked events && report_pass "the event allocation_blocked was sent"
+report_failure "after $hang_timeout s, squeue lists [$(squeue -h -o 'job %i %T %r')], but there is no allocation_blocked, and" \
   "slurm_reason is $(query_status out "repr(status['sites'][1].get('slurm_reason'))")"

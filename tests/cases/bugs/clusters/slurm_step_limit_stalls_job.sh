@@ -13,7 +13,7 @@ write_table 40
 metacomm run --quiet --config sites.toml --output out --table table.csv -- srun printf {x} 2> stderr &
 wait_for_saved_count out 1
 
-wait_until 75 has_status out "status['state'] in ('complete', 'failed')"
+wait_until $hang_timeout has_status out "status['state'] in ('complete', 'failed')"
 summary=$(query_status out "status['saved_count'], 'of 40 saved,', status['failed_count'], 'failed, state', status['state']")
 has_expected_results 40 && report_pass "$summary"
 report_failure "$summary; squeue lists [$(squeue -h -o 'job %i %T for %M')]"

@@ -16,7 +16,7 @@ chmod +x model.sh
 printf '%s\n' x,steps 100,5 101,150 102,5 103,5 104,5 > table.csv
 launcher=(srun)
 [ -z "${CONTROL:-}" ] || launcher=()
-run_job 80 --config sites.toml --table table.csv --timeout 4s --output-column values=out.txt -- \
+run_job $hang_timeout --config sites.toml --table table.csv --timeout 4s --output-column values=out.txt -- \
   "${launcher[@]}" "$PWD/model.sh" {x} {steps}
 
 metacomm export out > results.csv 2> /dev/null

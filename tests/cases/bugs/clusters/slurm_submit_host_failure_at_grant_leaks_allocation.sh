@@ -16,7 +16,7 @@ sed -i '1i reissue_timeout = "2s"' sites.toml
 [ -n "${CONTROL:-}" ] || sed -i "s|\"--time=10\"|&, \"--prolog=$PWD/block\"|" sites.toml
 metacomm run --quiet --config sites.toml --output out --table table.csv -- ./block {x} 2> stderr &
 run_pid=$!
-wait_until 60 test -e started || report_setup_error "the allocation did not start: $(tail -n 1 stderr)"
+wait_until $hang_timeout test -e started || report_setup_error "the allocation did not start: $(tail -n 1 stderr)"
 pids=$(list_descendants $run_pid)
 { kill -STOP $pids; kill -KILL $pids; wait $run_pid; } 2> /dev/null
 wait_until $((${CONTROL:-0} ? 90 : 20)) has_no_slurm_jobs && report_pass "no allocation remains"

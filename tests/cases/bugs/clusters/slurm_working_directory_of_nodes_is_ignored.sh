@@ -19,7 +19,7 @@ start_slurm
 write_slurm_sites
 echo "working_directory = \"$PWD/scratch/project\"" >> sites.toml
 write_table 10
-run_job 60 --config sites.toml --table table.csv -- ./model {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- ./model {x}
 
 wrong_count=$(count_saved_rows out '$4 != 2 * $3')
 summary="exit status $exit_status; $wrong_count of $(count_saved_rows out) results are not those of the site's model"

@@ -24,7 +24,7 @@ first_port = $(choose_first_port)
 directory = "$PWD/lab"
 TOML
 write_table 4
-run_job 20 --config sites.toml --table table.csv -- printf {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- printf {x}
 
 summary="exit status $exit_status after $elapsed_ms ms; the script ran $(wc -l < calls) times"
 summary+=", and sshd accepted $(grep -c Accepted ssh/sshd.log) logins"

@@ -28,13 +28,13 @@ if [ -z "${CONTROL:-}" ]; then
   mkfifo session_input
   exec 3<> session_input
   ssh -F ssh/config 127.0.0.1 'echo open; cat' < session_input > session.log 2>&1 3>&- &
-  wait_until 10 grep -qs open session.log || report_setup_error "the second session did not open"
+  wait_until $hang_timeout grep -qs open session.log || report_setup_error "the second session did not open"
 fi
 kill -KILL "$(query_status out "*[agent['pid'] for agent in status['agents'] if agent['site'] == 'lab']")" ||
   report_setup_error "the site lab has no agent"
 
-wait_until 70 has_status out "status['state'] == 'complete'" && has_expected_results 100 && report_pass "the job completed"
+wait_until $hang_timeout has_status out "status['state'] == 'complete'" && has_expected_results 100 && report_pass "the job completed"
 summary=$(query_status out "status['saved_count'], 'of 100 are saved, and the state is', status['state']")
 exec 3>&-
 wait_until 30 has_status out "status['state'] == 'complete'" && summary+="; it completed once the other session had ended"
-report_failure "70 s after the agent's death, $summary"
+report_failure "$hang_timeout s after the agent's death, $summary"

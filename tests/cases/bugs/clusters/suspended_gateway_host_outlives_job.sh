@@ -17,9 +17,9 @@ for other_host in 127.0.0.{7..1}; do
 done
 wait_for_host_status 127.0.0.1 "status['saved_count'] >= 60"
 freeze_host $host
-wait_for_exit 30
+wait_for_exit $hang_timeout
 [ $exit_status = 0 ] || report_setup_error "the master's host has exit status $exit_status"
-wait_until 10 has_no_host_processes $(printf '%s\n' 127.0.0.{2..7} | grep -vxF $host)
+wait_until $hang_timeout has_no_host_processes $(printf '%s\n' 127.0.0.{2..7} | grep -vxF $host)
 restore_host $host
-wait_for_exit 70 $host_pid && report_pass "the host has exited with status $exit_status"
-report_failure "metacomm node still runs 70 s after the end of the job"
+wait_for_exit $hang_timeout $host_pid && report_pass "the host has exited with status $exit_status"
+report_failure "metacomm node still runs $hang_timeout s after the end of the job"

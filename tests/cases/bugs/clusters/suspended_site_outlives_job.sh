@@ -16,7 +16,7 @@ host_pid=$command_pid
 start_node 127.0.0.1
 wait_for_host_status 127.0.0.1 "status['sites'][1]['saved_count'] >= 1"
 is_control || freeze_host 127.0.0.2
-wait_for_exit 45
+wait_for_exit $hang_timeout
 [ "$exit_status" = 0 ] || report_setup_error "the master's host has exit status $exit_status"
 is_control || restore_host 127.0.0.2
 wait_for_exit 40 "$host_pid" && report_pass "the host has exited with status $exit_status"

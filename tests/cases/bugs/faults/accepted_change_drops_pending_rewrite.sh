@@ -7,5 +7,5 @@ source "$(dirname "$0")/../../lib/second_execution.sh"
 
 cancel_second_execution :
 echo '# A comment.' >> model.sh
-resume_job 60 --accept-changes "${command[@]}"
+resume_job $hang_timeout --accept-changes "${command[@]}"
 report_complete_files

@@ -20,13 +20,13 @@ echo \$1 > $PWD/peaks/\$1.txt
 SCRIPT
 metacomm run --quiet --output out --config sites.toml --table table.csv -- sh model.sh '{x}' > stdout 2> stderr &
 run_pid=$!
-wait_until 30 has_status out "status['sites'][1]['saved_count'] > 1" || report_setup_error "site s1 has saved no results"
+wait_until $hang_timeout has_status out "status['sites'][1]['saved_count'] > 1" || report_setup_error "site s1 has saved no results"
 touch outage
-wait_until 20 test -e retries || report_setup_error "site s1 runs no member"
+wait_until $hang_timeout test -e retries || report_setup_error "site s1 runs no member"
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
 touch cut
 wait_for_saved_count out 40
-wait_until "${END_TIMEOUT:-18}" has_no_background_jobs || {
+wait_until $hang_timeout has_no_background_jobs || {
   rm outage
   report_failure "all results are saved, but run has not ended: $(tail -n 1 stderr)"
 }

@@ -19,6 +19,6 @@ rm filler
 printf \$(cat day*.txt | wc -l)
 SCRIPT
 write_table 1
-run_job 50 --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
+run_job $hang_timeout --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == 2' "lack a day"

@@ -21,7 +21,7 @@ printf \$(cat day*.txt | wc -l)
 SCRIPT
 write_table 1
 start_job --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
-wait_until 30 test -e ended_1
+wait_until $hang_timeout test -e ended_1
 is_control || { mount -o remount,size=32m /mnt && head -c 1M /dev/zero > /mnt/filler 2> /dev/null; }
 touch released_1
 timeout 5 sh -c 'until [ -e ended_2 ]; do sleep 0.01; done'  # The worker may have found the fault.

@@ -17,5 +17,5 @@ rm filler*
 printf \$(cat day*.txt | wc -l)
 SCRIPT
 write_table 1
-run_job 50 --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
+run_job $hang_timeout --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
 report_job_outcome '$4 == 2' "lack a day"

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/second_execution.sh"
 
 cancel_second_execution :
 export_saved_rows old_rows.csv
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 export_saved_rows new_rows.csv
 ! grep -qvxFf new_rows.csv old_rows.csv || report_failure "the resume has replaced saved results"
 report_complete_files

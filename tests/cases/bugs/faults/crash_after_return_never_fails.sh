@@ -31,8 +31,8 @@ write_three_sites 2 2 2
 touch starts
 metacomm run --quiet --config sites.toml --output out -- ./model "${CONTROL:-0}" 2> stderr &
 run_pid=$!
-has_ended_or_looped() { ! kill -0 $run_pid 2> /dev/null || (($(wc -l < starts) >= 60)); }
-wait_until 100 has_ended_or_looped
+has_ended_or_looped() { ! is_job_running $run_pid || (($(wc -l < starts) >= 60)); }
+wait_until $hang_timeout has_ended_or_looped
 
 summary="unit 200 ran $(wc -l < starts) times;"
 summary+=" $(query_status out "'state {state}, saved_count {saved_count}, failed_count {failed_count}'.format(**status)")"

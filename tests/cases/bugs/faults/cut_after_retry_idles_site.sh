@@ -8,7 +8,7 @@ source "$library_directory/api_checkpoints.sh"
 compile_stepping_model
 write_three_sites 2 2 2
 metacomm run --quiet --config sites.toml --output out -- ./model 300 200 2> stderr &
-wait_until 60 has_start_count 12 || report_setup_error "the second units did not start"
+wait_until $hang_timeout has_start_count 12 || report_setup_error "the second units did not start"
 wait_for_saved_count out 1
 ((${CONTROL:-0})) || metacomm retry out --units 0 > /dev/null || report_setup_error "retry has failed"
 sleep 5

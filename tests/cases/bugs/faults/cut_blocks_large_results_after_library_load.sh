@@ -6,5 +6,5 @@
 source "$(dirname "$0")/../../lib/library_cut.sh"
 
 start_cut_off_job 250000
-wait_until 25 has_site_units 16 && report_pass "s1 has computed 16 units during the cut"
-report_failure "s1 has computed $(count_site_units) units of 0.3 s during a cut of 25 s"
+wait_until $hang_timeout has_site_units 16 && report_pass "s1 has computed 16 units during the cut"
+report_failure "s1 has computed $(count_site_units) units of 0.3 s during a cut of $hang_timeout s"

@@ -33,7 +33,7 @@ touch starts
 metacomm run --quiet --config sites.toml --output out -- ./model "$PWD/plugin.so" "${CONTROL:-0}" 2> stderr &
 count_site_starts() { grep -c ' s1$' starts; }
 has_started() { (($(count_site_starts) >= 2)); }
-wait_until 20 has_started || report_setup_error "s1 did not start"
+wait_until $hang_timeout has_started || report_setup_error "s1 did not start"
 sleep 3
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
 queued_count=$(query_status out "status['sites'][1]['queued_count']")

@@ -27,7 +27,7 @@ compile_program model.c model
 program=("$work_directory/model")
 reissue_timeout=30s write_site ssh 127.0.0.2 127.0.0.3
 start_run 127.0.0.1
-wait_until 60 has_host_status 127.0.0.1 "status['saved_count'] >= 300" || report_setup_error "300 units were not saved within 60 s"
+wait_until $hang_timeout has_host_status 127.0.0.1 "status['saved_count'] >= 300" || report_setup_error "300 units were not saved within $hang_timeout s"
 is_control || "$python" - disks/127.0.0.1/home/out/log/0000000000000000.log <<'PYTHON' || report_setup_error "the log has no batch"
 import sys
 with open(sys.argv[1], "r+b") as segment:
@@ -36,7 +36,7 @@ with open(sys.argv[1], "r+b") as segment:
     segment.seek(position)
     segment.write(bytes([contents[position] ^ 1]))
 PYTHON
-wait_for_exit 40 || report_setup_error "the run has not ended within 40 s"
+wait_for_exit $hang_timeout || report_setup_error "the run has not ended within $hang_timeout s"
 [ "$exit_status" = 0 ] || report_pass "the run has exit status $exit_status"
 run_on_host 127.0.0.1 metacomm verify "$output_directory" > verify.log 2>&1 && report_pass "the log is intact"
 report_failure "the run has exit status 0, but: $(grep -m 1 -o 'saved records are damaged.*' verify.log | sed 's/ in .*, affecting/, affecting/')"

@@ -18,10 +18,10 @@ C
 compile_program model.c model
 reference_times=() times=()
 for _ in 1 2 3; do
-  run_job 40 --workers 2 -- ./model yes
+  run_job $hang_timeout --workers 2 -- ./model yes
   [ "$exit_status" = 0 ] || report_setup_error "the run with inputs has exit status $exit_status"
   reference_times+=("$elapsed_ms")
-  run_job 60 --workers 2 -- ./model "$(is_control && echo yes || echo no)"
+  run_job $hang_timeout --workers 2 -- ./model "$(is_control && echo yes || echo no)"
   [ "$exit_status" = 0 ] || report_failure "the second run has exit status $exit_status after $elapsed_ms ms"
   times+=("$elapsed_ms")
 done

@@ -27,11 +27,11 @@ int main(void) {
 C
 compile_program model.c model
 touch pids
-timeout -k 5 80 metacomm run --quiet --workers 1 --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 1 --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 has_attempt_or_end() { (($(wc -l < pids) >= $1)) || has_no_background_jobs; }
 for attempt in {1..6}; do
-  wait_until 30 has_attempt_or_end "$attempt" || report_setup_error "attempt $attempt did not start"
+  wait_until $hang_timeout has_attempt_or_end "$attempt" || report_setup_error "attempt $attempt did not start"
   has_no_background_jobs && break
   kill -s "$([ -n "${CONTROL:-}" ] && echo KILL || echo TERM)" "$(sed -n "${attempt}p" pids)"
 done

@@ -7,10 +7,10 @@ source "$(dirname "$0")/../../lib/second_execution.sh"
 
 cancel_second_execution "[ ! -e $barrier_path.outage ] || exit 1"
 is_control || touch barrier.outage
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 require_complete_files "after the outage"
 is_control || ((exit_status == 1)) || report_failure "the resume has exit status $exit_status during the outage"
 rm -f barrier.outage
 metacomm retry out > /dev/null 2>&1
-resume_job 60 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_complete_files

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 compile_scaled_model
 write_three_sites 2 2 2
 metacomm run --quiet --config sites.toml --output out -- ./model 3000 1 500 2> stderr &
-wait_until 30 has_status out "status['sites'][1]['queued_count'] >= 100" || report_setup_error "s1 has no queue"
+wait_until $hang_timeout has_status out "status['sites'][1]['queued_count'] >= 100" || report_setup_error "s1 has no queue"
 sleep 6 # Inputs are spooled after 2 to 4 s.
 read -ra gateway_pids <<< "$(list_pids out "process['role'] == 'gateway' and process['site'] == 's1'")"
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
@@ -16,5 +16,5 @@ sleep 1
 count_site_starts() { grep -c ',s1$' started.csv; }
 initial_count=$(count_site_starts)
 has_continued() { (($(count_site_starts) - initial_count >= 10)); }
-wait_until 14 has_continued && report_pass "s1 computes during the cut"
-report_failure "s1 has started $(($(count_site_starts) - initial_count)) units in 14 s after its gateways' restart"
+wait_until $hang_timeout has_continued && report_pass "s1 computes during the cut"
+report_failure "s1 has started $(($(count_site_starts) - initial_count)) units in $hang_timeout s after its gateways' restart"

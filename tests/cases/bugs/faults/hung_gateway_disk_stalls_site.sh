@@ -28,10 +28,10 @@ write_ssh_site "command_prefix = [\"env\", \"LD_PRELOAD=$PWD/hung_sync.so\"]"
 sed -i 's/workers = 1/workers = 0/' sites.toml
 head -c 20000000 /dev/urandom > terrain.bin
 write_table 80
-timeout -k 5 110 metacomm run --quiet --output out --config sites.toml --table table.csv --shared-input terrain.bin \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --shared-input terrain.bin \
   -- sh -c 'sleep 0.2; wc -c < terrain.bin' > stdout 2> stderr &
 has_two_copies() { (($(find site_directory -path '*/gateways/*/shared-inputs/*' -size +19000k 2> /dev/null | wc -l) == 2)); }
-wait_until 20 has_two_copies || report_setup_error "the gateways have not fetched terrain.bin"
+wait_until $hang_timeout has_two_copies || report_setup_error "the gateways have not fetched terrain.bin"
 start_workers() { metacomm worker --job out --site away --count 2 --directory "$PWD/$1" -- $(cat out/table_program) > $1.log 2>&1 & }
 start_workers first_node
 first_node_pid=$!
@@ -40,8 +40,8 @@ is_control || touch hang
 sleep 2
 kill $first_node_pid
 start_workers second_node
-wait_until 60 has_status out "status['saved_count'] == 80" && report_pass "all members were saved after $SECONDS s"
-summary=$(query_status out "status['saved_count'], 'of 80 members are saved after 60 s; the state is', status['state'], status['message']")
+wait_until $hang_timeout has_status out "status['saved_count'] == 80" && report_pass "all members were saved after $SECONDS s"
+summary=$(query_status out "status['saved_count'], 'of 80 members are saved after $hang_timeout s; the state is', status['state'], status['message']")
 rm -f hang
 wait_until 20 has_status out "status['saved_count'] == 80" || report_setup_error "the job has not recovered with its disk: $summary"
 report_failure "$summary"

@@ -21,10 +21,10 @@ metacomm run --quiet --output out --config sites.toml --table table.csv -- sh mo
 run_pid=$!
 wait_for_saved_count out 6
 touch outage
-wait_until 20 test -e retries || report_setup_error "site s1 runs no member"
+wait_until $hang_timeout test -e retries || report_setup_error "site s1 runs no member"
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
 touch cut
 wait_for_saved_count out 40
-wait_until 20 has_no_background_jobs || report_failure "all results are saved, but run has not ended: $(tail -n 1 stderr)"
+wait_until $hang_timeout has_no_background_jobs || report_failure "all results are saved, but run has not ended: $(tail -n 1 stderr)"
 wait "$run_pid" || report_failure "exit status $?"
 report_pass "run has ended with status 0"

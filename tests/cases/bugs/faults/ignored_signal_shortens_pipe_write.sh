@@ -17,5 +17,5 @@ preprocessor.wait()
 PYTHON
 "$python" driver.py && [ "$(cat size.txt)" = 1000000 ] || report_setup_error "the driver fails without metacomm"
 write_table 2
-run_job 60 --config sites.toml --table table.csv --output-column size=size.txt --discard-stdout -- "$python" driver.py {x}
+run_job $hang_timeout --config sites.toml --table table.csv --output-column size=size.txt --discard-stdout -- "$python" driver.py {x}
 report_job_outcome '$4 == 1000000' "come from truncated forcing"

@@ -8,7 +8,7 @@ compile_sized_model
 worker_count=$([ -n "${CONTROL:-}" ] && echo 2 || echo 16)
 input_size=40000000
 { echo 'spool_size = "128MiB"'; printf '[[site]]\nname = "%s"\nworkers = %d\n' home 0 far $worker_count; } > sites.toml
-timeout -k 5 100 metacomm run --quiet --output out --config sites.toml -- \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml -- \
   ./model $worker_count 0 $worker_count $input_size 15000000 > stdout 2> stderr &
 run_pid=$!
 

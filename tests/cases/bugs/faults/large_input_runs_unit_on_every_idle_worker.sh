@@ -21,11 +21,11 @@ wc -l < \$steps_file
 SCRIPT
 chmod +x model.sh
 
-timeout -k 5 90 metacomm run --quiet --output out --workers 6 --table members.csv --input 'rain{unit_id}.bin:rain.bin' \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --workers 6 --table members.csv --input 'rain{unit_id}.bin:rain.bin' \
   --output-column line_count=- --discard-stdout -- ./model.sh {step_count} > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 1
-wait_until 30 grep -q '^1 ' starts.log || report_setup_error "unit 1 has not started within 30 s"
+wait_until $hang_timeout grep -q '^1 ' starts.log || report_setup_error "unit 1 has not started within $hang_timeout s"
 sleep 1
 rank=$(awk '$1 == 1 { print $2; exit }' starts.log)
 kill -KILL $(list_pids out "process['role'] == 'worker' and process['rank'] == $rank") ||

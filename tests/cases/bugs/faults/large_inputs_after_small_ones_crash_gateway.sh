@@ -11,8 +11,8 @@ metacomm run --quiet --output out --config sites.toml -- ./model 4000 2000 40 $l
 run_pid=$!
 
 count_gateway_exits() { cat out/logs/far.log 2> /dev/null | grep -c '^\[gateway.* exited with status'; }
-has_ended_or_crashed_repeatedly() { ! kill -0 $run_pid 2> /dev/null || (($(count_gateway_exits) >= 4)); }
-wait_until 90 has_ended_or_crashed_repeatedly
+has_ended_or_crashed_repeatedly() { ! is_job_running $run_pid || (($(count_gateway_exits) >= 4)); }
+wait_until $hang_timeout has_ended_or_crashed_repeatedly
 summary="$(query_status out "status['saved_count']") of 4000 saved after $SECONDS s; the gateway exited $(count_gateway_exits) times"
 (($(count_gateway_exits) == 0)) || report_failure "$summary: $(grep -m 1 -o 'last error output.*' out/logs/far.log)"
 is_job_running $run_pid && report_setup_error "the job has not ended: $summary"

@@ -10,7 +10,7 @@ echo "[ \$1 -ne 7 ] || touch $barrier_path.outage
 write_table 8
 write_local_site 1 'order = "id"' "$(is_control || format_unobserved false)"
 start_job --config sites.toml --table table.csv -- sh model.sh {x}
-has_job_ended() { ! kill -0 $job_pid 2> /dev/null; }
+has_job_ended() { ! is_job_running $job_pid; }
 wait_until 40 has_job_ended
 release_barrier
 wait_for_job

@@ -37,8 +37,8 @@ compile_program model.c model "-DUSES_TIMER=${CONTROL:-0}"
 touch executions.log
 start_job --workers 1 -- ./model "$PWD/executions.log"
 count_executions() { grep -cx 3 executions.log; }
-has_ended_or_repeated() { ! kill -0 "$job_pid" 2> /dev/null || (($(count_executions) > 5)); }
-wait_until 55 has_ended_or_repeated
+has_ended_or_repeated() { ! is_job_running $job_pid || (($(count_executions) > 5)); }
+wait_until $hang_timeout has_ended_or_repeated
 (($(count_executions) <= 3)) ||
   report_failure "unit 3 has returned its result $(count_executions) times, and $(count_saved_rows out) of 6 results are saved"
 wait_for_job

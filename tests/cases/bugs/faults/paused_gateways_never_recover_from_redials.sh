@@ -30,8 +30,8 @@ compile_program model.c model
   printf '[[link]]\nsites = ["home", "s%d"]\n' {1..19}
 } > sites.toml
 metacomm run --quiet --config sites.toml --output out -- ./model > stdout 2> stderr &
-wait_until 45 has_status out "all(site['saved_count'] > 0 for site in status['sites'][1:])" ||
-  report_setup_error "not every site has saved a result within 45 s"
+wait_until $hang_timeout has_status out "all(site['saved_count'] > 0 for site in status['sites'][1:])" ||
+  report_setup_error "not every site has saved a result within $hang_timeout s"
 gateway_pids=$(list_pids out "process['role'] == 'gateway' and process['site'] == 'home'")
 for pid in $(list_pids out "process['site'] != 'home'"); do taskset -apc "$other_processors" "$pid"; done > /dev/null
 for pid in $gateway_pids; do taskset -apc "$first_processor" "$pid"; done > /dev/null
@@ -39,6 +39,6 @@ is_control || { kill -STOP $gateway_pids; sleep 20; kill -CONT $gateway_pids; }
 start_time=$SECONDS
 saved_counts=$(query_status out "[site['saved_count'] for site in status['sites'][1:]]")
 progress="sum(site['saved_count'] > count for site, count in zip(status['sites'][1:], $saved_counts))"
-wait_until 30 has_status out "$progress == 19" && report_pass "all sites deliver after $((SECONDS - start_time)) s"
-report_failure "after 30 s, $(query_status out "$progress") of 19 sites have delivered;" \
+wait_until $hang_timeout has_status out "$progress == 19" && report_pass "all sites deliver after $((SECONDS - start_time)) s"
+report_failure "after $hang_timeout s, $(query_status out "$progress") of 19 sites have delivered;" \
   "$(ss -Hltn | awk '{ count += $2 } END { print count }') connections wait to be accepted"

@@ -61,7 +61,7 @@ has_ended_or_exceeded_limit() {
     size_kb=$(awk '/^VmHWM/ { print $2 }' /proc/$pid/status 2> /dev/null)
     ((${size_kb:-0} > peak_memory_kb)) && peak_memory_kb=$size_kb
   done
-  ((peak_memory_kb > memory_limit_kb)) || ! kill -0 $run_pid 2> /dev/null
+  ((peak_memory_kb > memory_limit_kb)) || ! is_job_running $run_pid
 }
 wait_until $((280 - SECONDS)) has_ended_or_exceeded_limit
 summary="$(query_status out "status['saved_count']") of $member_count saved; a gateway took $((peak_memory_kb / 1000)) MB"

@@ -19,11 +19,11 @@ fi
 
 for _ in 1 2 3; do
   steer_job 127.0.0.1 cancel
-  wait_for_exit 10
+  wait_for_exit $hang_timeout
   rm -r disks/127.0.0.1/home/out
   write_table 4
   start_run 127.0.0.1 "${table_options[@]}"
-  wait_for_exit 15
+  wait_for_exit $hang_timeout
   [ "$exit_status" != 0 ] || report_pass "a new run has completed"
 done
 report_failure "exit status $exit_status after each of three removals: $(tail -n 1 127.0.0.1.log)"

@@ -13,7 +13,7 @@ exec "$@"
 SCRIPT
 chmod +x start.sh
 write_three_sites 2 2 2
-timeout 100 metacomm run --quiet --config sites.toml --output out -- ./start.sh ./model 600 4 2> stderr &
+timeout $hang_timeout metacomm run --quiet --config sites.toml --output out -- ./start.sh ./model 600 4 2> stderr &
 run_pid=$!
 wait_for_saved_count out 150
 worker_pids=($(list_pids out "process['role'] == 'worker' and process['site'] == 's1'"))

@@ -21,12 +21,12 @@ int main(void) {
 C
 compile_program model.c model
 start_job --workers 2 -- ./model
-wait_until 55 has_status out "status['saved_count'] >= $(is_control && echo 50 || echo 1500)" || report_setup_error "the first run is too slow"
+wait_until $hang_timeout has_status out "status['saved_count'] >= $(is_control && echo 50 || echo 1500)" || report_setup_error "the first run is too slow"
 metacomm cancel out > /dev/null && wait_for_job
 saved_count=$(query_status out "status['saved_count']")
 start_time=$SECONDS
 start_job --workers 2 -- ./model
-wait_until 10 has_status out "status['state'] == 'running'" || report_setup_error "the resume has not started"
+wait_until $hang_timeout has_status out "status['state'] == 'running'" || report_setup_error "the resume has not started"
 wait_until 8 has_status out "status['saved_count'] > $saved_count + 100 or status['message'] or status['warnings']" &&
   report_pass "the resume of $saved_count units has progress or a notice after $((SECONDS - start_time)) s"
 state=$(query_status out "status['state']")

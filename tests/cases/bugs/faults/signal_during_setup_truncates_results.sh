@@ -31,7 +31,7 @@ int main(void) {
 C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 start_job --workers 1 -- ./model
-wait_until 30 test -s barrier.pid || report_setup_error "the worker has not started within 30 s"
+wait_until $hang_timeout test -s barrier.pid || report_setup_error "the worker has not started within $hang_timeout s"
 kill -s "$(is_control && echo TERM || echo USR1)" "$(cat barrier.pid)"
 release_barrier
 wait_for_job

@@ -28,8 +28,8 @@ C
 compile_program model.c model
 touch executions.log
 start_job --workers 2 -- ./model "$(is_control && echo env || echo timeout 60)"
-has_ended_or_repeated() { ! kill -0 "$job_pid" 2> /dev/null || (($(wc -l < executions.log) > 12)); }
-wait_until 55 has_ended_or_repeated
+has_ended_or_repeated() { ! is_job_running $job_pid || (($(wc -l < executions.log) > 12)); }
+wait_until $hang_timeout has_ended_or_repeated
 summary="$(count_saved_rows out) of 4 results are saved after $(wc -l < executions.log) successful executions"
 (($(count_saved_rows out) == 4)) && report_pass "$summary"
 report_failure "$summary"

@@ -27,7 +27,7 @@ C
 cc model.c -o model "-DSIGNAL_NUMBER=$(is_control && echo SIGUSR1 || echo SIGTERM)" || report_setup_error "cc has failed"
 write_table 1
 write_local_site 1
-run_job 50 --config sites.toml --table table.csv -- ./model '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'
 require_success "the run"
 export_saved_rows rows.csv
 switch_count=$(cut -d, -f4 rows.csv)

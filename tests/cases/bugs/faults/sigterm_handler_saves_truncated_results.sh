@@ -23,7 +23,7 @@ int main(int argument_count, char** arguments) {
 }
 C
 compile_program model.c model
-timeout -k 5 50 metacomm run --quiet --workers 3 --output out -- ./model "${CONTROL:-0}" > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 3 --output out -- ./model "${CONTROL:-0}" > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 3
 if [ -n "${SIGNALS_WORKER:-}" ]; then
@@ -32,7 +32,7 @@ else
   metacomm cancel out > /dev/null 2>&1 || report_setup_error "cancel failed"
 fi
 wait $run_pid
-resume_job 40 --workers 3 -- ./model "${CONTROL:-0}"
+resume_job $hang_timeout --workers 3 -- ./model "${CONTROL:-0}"
 
 truncated_count=$(count_saved_rows out '$3 != 20')
 summary="exit status $exit_status; $truncated_count of $(count_saved_rows out) saved results have fewer than 20 days"

@@ -34,12 +34,12 @@ master_pid=$(list_pids out "process['role'] == 'master'")
 kill -STOP "$master_pid"
 line_count=$(wc -l < trace)
 find_new_start() { read -r unit_id worker_pid _ < <(tail -n "+$((line_count + 1))" trace | grep ' 0$'); }
-wait_until 10 find_new_start || report_setup_error "no unit has started"
+wait_until $hang_timeout find_new_start || report_setup_error "no unit has started"
 kill -s "$([ -n "${CONTROL:-}" ] && echo KILL || echo TERM)" "$worker_pid"
 has_worker_exited() { ! kill -0 "$worker_pid" 2> /dev/null; }
-wait_until 10 has_worker_exited
+wait_until $hang_timeout has_worker_exited
 kill -CONT "$master_pid"
-wait_until 20 grep -q "^$unit_id .* 29$" trace || report_setup_error "unit $unit_id has not ended"
+wait_until $hang_timeout grep -q "^$unit_id .* 29$" trace || report_setup_error "unit $unit_id has not ended"
 
 overlap_count=$(awk -v unit_id="$unit_id" -v pid="$worker_pid" \
   '$1 == unit_id { if ($2 != pid) is_continued = 1; else count += is_continued } END { print count + 0 }' trace)

@@ -28,8 +28,8 @@ echo 'command_prefix = ["prlimit", "--cpu=1:", "--core=0"]' >> sites.toml
 touch executions.log
 start_job --config sites.toml -- ./model "$PWD/executions.log"
 count_executions() { grep -cx 3 executions.log; }
-has_ended_or_repeated() { ! kill -0 "$job_pid" 2> /dev/null || (($(count_executions) > 6)); }
-wait_until 55 has_ended_or_repeated
+has_ended_or_repeated() { ! is_job_running $job_pid || (($(count_executions) > 6)); }
+wait_until $hang_timeout has_ended_or_repeated
 (($(count_executions) <= 6)) || report_failure "unit 3 has not failed after $(count_executions) executions"
 wait_for_job
 ((exit_status == 1)) || report_setup_error "the run has exit status $exit_status"

@@ -31,8 +31,8 @@ child_script="trap 'kill 0' EXIT; false"
 touch starts
 metacomm run --quiet --workers 2 --output out -- ./model "$child_script" 2> stderr &
 run_pid=$!
-has_ended_or_looped() { ! kill -0 $run_pid 2> /dev/null || (($(wc -l < starts) >= 100)); }
-wait_until 100 has_ended_or_looped || report_setup_error "only $(wc -l < starts) attempts within 100 s"
+has_ended_or_looped() { ! is_job_running $run_pid || (($(wc -l < starts) >= 100)); }
+wait_until $hang_timeout has_ended_or_looped || report_setup_error "only $(wc -l < starts) attempts within $hang_timeout s"
 
 summary="unit 3 ran $(wc -l < starts) times;"
 summary+=" $(query_status out "'state {state}, saved_count {saved_count}, failed_count {failed_count}'.format(**status)")"

@@ -17,5 +17,5 @@ awk '{ sum += $1 } END { printf "%d", sum }' "$path"
 SCRIPT
 write_old_kernel_site 2
 write_table 12
-run_job 60 --config sites.toml --table table.csv -- sh model.sh "$PWD/series" {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh "$PWD/series" {x}
 report_job_outcome '$4 == 55 * $3' "are sums over the lines of two executions"

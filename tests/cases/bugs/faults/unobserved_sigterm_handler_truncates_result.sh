@@ -30,7 +30,7 @@ C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 write_local_site 1 "$(is_control || format_unobserved false)"
 start_job --config sites.toml -- ./model
-wait_until 30 test -s worker_pids && kill -TERM $(cat worker_pids) || report_setup_error "the unit does not run"
+wait_until $hang_timeout test -s worker_pids && kill -TERM $(cat worker_pids) || report_setup_error "the unit does not run"
 release_barrier
 wait_for_job
 report_job_outcome '$3 == 20' "have fewer than 20 days"

@@ -22,7 +22,7 @@ int main(void) {
 }
 C
 compile_program model.c model
-timeout -k 5 60 metacomm run --quiet --workers 3 --output out -- ./model > stdout 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --workers 3 --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 3
 [ -z "${CONTROL:-}" ] || SIGNAL=TERM

@@ -26,7 +26,7 @@ start_job --workers 1 -- ./model
 wait_for_saved_count out 2
 (cd outdated && exec metacomm worker --job ../out --count 1 -- ../model) 2> worker.log &
 has_ended_or_saved_by_two_ranks() {
-  ! kill -0 $job_pid 2> /dev/null || metacomm export out --provenance 2> /dev/null | "$python" -c 'import csv, sys
+  ! is_job_running $job_pid || metacomm export out --provenance 2> /dev/null | "$python" -c 'import csv, sys
 sys.exit(len({row["rank"] for row in csv.DictReader(sys.stdin) if row["status"] == "saved"}) < 2)'
 }
 wait_until 30 has_ended_or_saved_by_two_ranks

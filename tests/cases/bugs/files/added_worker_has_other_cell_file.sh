@@ -11,7 +11,7 @@ echo 7 > outdated/rain.txt
 printf '#!/bin/sh\nsleep 0.2\necho $(($1 * $(cat "$2")))\n' | tee model.sh > outdated/model.sh
 chmod +x model.sh outdated/model.sh
 { echo x,rain; seq 1 80 | sed 's/$/,rain.txt/'; } > table.csv
-timeout -k 5 45 metacomm run --quiet --output out --workers 1 --table table.csv --output-column y=- --discard-stdout \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --workers 1 --table table.csv --output-column y=- --discard-stdout \
   -- ./model.sh '{x}' "$([ -n "${CONTROL:-}" ] && echo rain.txt || echo '{rain}')" 2> run.log &
 run_pid=$!
 wait_for_saved_count out 3

@@ -11,7 +11,7 @@ printf '#!/bin/sh\nsleep 0.2\necho $(($1 * $(cat "$2")))\n' | tee model.sh > out
 chmod +x model.sh outdated/model.sh
 if [ -n "${CONTROL:-}" ]; then echo 'exit 1' >> outdated/model.sh; else echo 7 > outdated/rain.txt; fi
 { echo x; seq 1 60; } > table.csv
-timeout -k 5 45 metacomm run --quiet --output out --workers 1 --table table.csv --output-column y=- --discard-stdout \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --workers 1 --table table.csv --output-column y=- --discard-stdout \
   -- ./model.sh '{x}' rain.txt 2> run.log &
 run_pid=$!
 wait_for_saved_count out 3

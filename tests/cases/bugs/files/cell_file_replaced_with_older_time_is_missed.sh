@@ -11,7 +11,7 @@ echo 2 > corrected.txt
 touch -d '1 day ago' corrected.txt
 echo 'sleep 0.3; echo $(($1 * $(cat "$2"))) > flow.txt' > run.sh
 (echo x,rain_file; seq -f %g,rain/storm.txt 50) > table.csv
-timeout -k 5 60 metacomm run --quiet --output out --workers 2 --table table.csv --output-column flow=flow.txt \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --workers 2 --table table.csv --output-column flow=flow.txt \
   --discard-stdout -- sh -e run.sh {x} {rain_file} 2> stderr &
 run_pid=$!
 wait_for_saved_count out 20

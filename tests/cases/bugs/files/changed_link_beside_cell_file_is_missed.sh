@@ -17,11 +17,11 @@ write_rows() { (echo x,control_file; seq "$1" | sed 's|.*|&,basin_&/model.nam|')
 run_arguments=(--workers 2 --table table.csv --output-column head=head.txt --discard-stdout
   -- sh -e run.sh '{x}' '{control_file}')
 write_rows 4
-run_job 25 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 for basin in basin_*; do
   if [ -n "${CONTROL:-}" ]; then echo 2 > "$basin/recharge.txt"; else ln -sf recharge_v2.txt "$basin/recharge.txt"; fi
 done
 write_rows 8
-resume_job 25 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 report_job_outcome '$5 == 2' "have the old recharge, and the others the new"

@@ -9,7 +9,7 @@ for index in $(seq "$(is_control && echo 12 || echo 40)"); do head -c 1100000 /d
 echo "chmod -R u+rwx model; echo \$1 >> $PWD/executions.log" > model.sh
 write_table 4
 write_local_site 2
-run_job 50 --config sites.toml --table table.csv --shared-input model -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv --shared-input model -- sh model.sh '{x}'
 execution_count=$(wc -l < executions.log)
 ((exit_status == 0 && execution_count <= 8)) && report_pass "$execution_count executions"
 report_failure "exit status $exit_status; 4 members have run to their end $execution_count times"

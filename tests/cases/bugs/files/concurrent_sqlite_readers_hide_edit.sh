@@ -12,9 +12,9 @@ echo 'echo $(($1 * $(sqlite3 < query.sql | tail -n 1))) > flow.txt' > run.sh
 run_arguments=(--workers "$([ -n "${CONTROL:-}" ] && echo 1 || echo 4)" --table table.csv --shared-input query.sql
   --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}')
 write_table 200
-run_job 40 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 sqlite3 parameters.db 'update soil set factor = 2'
 write_table 210
-resume_job 15 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 report_job_outcome '$4 == $3' "have the new factor, and the others the old"

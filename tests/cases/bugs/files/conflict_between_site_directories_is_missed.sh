@@ -9,5 +9,5 @@ mkdir project
 echo 'cd "$1"; echo "$2" > in.txt; sleep 0.2; printf "%s" "$(cat in.txt)"' > model.sh
 if is_control; then write_local_site 2; else write_ssh_site; fi
 write_table 60
-run_job 60 --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x}
 report_job_outcome '$4 == $3' "are those of another member"

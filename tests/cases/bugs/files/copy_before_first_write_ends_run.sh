@@ -13,6 +13,6 @@ for step in 1 2 3 4 5 6 7 8 9 10; do echo $((step * $2)) >> "$1/$2.txt"; sleep 1
 awk '{ sum += $1 } END { printf "%d", sum }' "$1/$2.txt"
 SCRIPT
 write_table 12
-run_job 90 --workers $(is_control && echo 1 || echo 2) --table table.csv -- sh model.sh "$PWD/series" {x}
+run_job $hang_timeout --workers $(is_control && echo 1 || echo 2) --table table.csv -- sh model.sh "$PWD/series" {x}
 ((exit_status == 0)) || report_failure "exit status $exit_status, and $(wc -l < series/12.txt) lines in place of 10: $(tail -n 1 stderr | sed "s|$PWD/||")"
 report_job_outcome '$4 == 55 * $3' "are sums over the lines of two executions"

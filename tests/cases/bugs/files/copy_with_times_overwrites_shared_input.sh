@@ -17,6 +17,6 @@ head -n 1 rain.bin > rain_total.txt
 SCRIPT
 chmod +x model/run.sh
 printf '%s\n' scenario base wet base dry base base > table.csv
-run_job 60 --workers 1 --table table.csv --shared-input model:. --output-column rain=rain_total.txt --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column rain=rain_total.txt --discard-stdout \
   -- ./run.sh {scenario}
 report_job_outcome '$4 == ($3 == "base" ? 1 : $3 == "wet" ? 2 : 3)' "have the rainfall of another scenario"

@@ -8,5 +8,5 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 mkdir project
 echo 'cd "$1"; mkdir -p "$3_$2"; echo "$2" > in.txt; sleep 0.2; printf "%s" "$(cat in.txt)"' > model.sh
 write_table 30
-run_job 60 --workers 3 --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo weir || echo lock)
+run_job $hang_timeout --workers 3 --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo weir || echo lock)
 report_job_outcome '$4 == $3' "are those of another member"

@@ -15,7 +15,7 @@ cat \$2 > flow.txt
 [ \$1 -le 4 ] || until [ -e $PWD/continue ]; do sleep 0.1; done
 SCRIPT
 printf '%s\n' 'order = "id"' '[[site]]' 'name = "home"' 'workers = 1' > sites.toml
-timeout -k 5 50 metacomm run --quiet --output out --config sites.toml --table table.csv --output-column flow=flow.txt \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv --output-column flow=flow.txt \
   --discard-stdout -- sh -e run.sh '{x}' '{rain_file}' 2> stderr &
 run_pid=$!
 wait_for_saved_count out 2

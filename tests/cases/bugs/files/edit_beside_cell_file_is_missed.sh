@@ -15,10 +15,10 @@ SCRIPT
 write_rows() { (echo x,control_file; seq -f "%g,basin$([ -n "${CONTROL:-}" ] || echo /model.nam)" "$1") > table.csv; }
 run_arguments=(--workers 2 --table table.csv --output-column head=heads.txt --discard-stdout -- sh -e run.sh {x} {control_file})
 write_rows 4
-run_job 50 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 
 echo 2 > basin/recharge.txt
 write_rows 8
-resume_job 50 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 report_job_outcome '$5 == 2 * $3' "come from the old recharge.txt, and the others from the new"

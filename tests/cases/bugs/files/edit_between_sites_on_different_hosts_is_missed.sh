@@ -20,16 +20,16 @@ printf \$((\$1 * factor))
 SCRIPT
 write_table 80
 start_job --config sites.toml --table table.csv -- sh model.sh {x}
-wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
+wait_until $hang_timeout has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within $hang_timeout s"
 touch "$barrier_path.home"
 home_count="next(site['saved_count'] for site in status['sites'] if site['name'] == 'home')"
-wait_until 20 has_status out "$home_count >= $(query_status out "$home_count") + 3" ||
-  report_setup_error "site home has not saved three more results within 20 s"
+wait_until $hang_timeout has_status out "$home_count >= $(query_status out "$home_count") + 3" ||
+  report_setup_error "site home has not saved three more results within $hang_timeout s"
 echo 100 > data/rare.txt
 export_saved_rows saved.csv
 seq -f "$barrier_path.%g" $(($(tail -n 1 saved.csv | cut -d, -f3) + 1)) 80 | xargs touch
-has_ended_or_saved_edited_value() { ! kill -0 $job_pid 2> /dev/null || (($(count_saved_rows out '$4 != $3') > 0)); }
-wait_until 20 has_ended_or_saved_edited_value
+has_ended_or_saved_edited_value() { ! is_job_running $job_pid || (($(count_saved_rows out '$4 != $3') > 0)); }
+wait_until $hang_timeout has_ended_or_saved_edited_value
 release_barrier
 wait_for_job
 report_job_outcome '$4 == $3' "come from the edited file"

@@ -17,7 +17,7 @@ fi
 echo \$((\$1 * factor)) > flow.txt
 SCRIPT
 write_table 60
-timeout -k 5 80 metacomm run --quiet --config sites.toml --output out --table table.csv --output-column flow=flow.txt \
+timeout -k 5 $hang_timeout metacomm run --quiet --config sites.toml --output out --table table.csv --output-column flow=flow.txt \
   --discard-stdout -- sh -e run.sh {x} 2> stderr &
 run_pid=$!
 wait_for_saved_count out 25

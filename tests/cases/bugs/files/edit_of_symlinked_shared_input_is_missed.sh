@@ -15,10 +15,10 @@ echo 'cp -r model work; echo $(($1 * $(head -n 1 work/rain.txt))) > flow.txt' > 
 write_table 4
 run_arguments=(--workers 2 --table table.csv --shared-input model --output-column flow=flow.txt --discard-stdout)
 [ -n "${CONTROL:-}" ] || run_arguments+=(--scratch-directory "$scratch_directory")
-run_job 50 "${run_arguments[@]}" -- sh -e run.sh {x}
+run_job $hang_timeout "${run_arguments[@]}" -- sh -e run.sh {x}
 require_success "the first run"
 
 yes 2 | head -n 2500000 > model/rain.txt
 write_table 8
-resume_job 50 --append "${run_arguments[@]}" -- sh -e run.sh {x}
+resume_job $hang_timeout --append "${run_arguments[@]}" -- sh -e run.sh {x}
 report_job_outcome '$4 == 2 * $3' "come from the old rain.txt, and the others from the new"

@@ -20,12 +20,12 @@ if [ -e filled ]; then sleep 3; else sleep 0.3; fi
 SCRIPT
 write_table 90
 run_arguments=(--workers 3 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh {x})
-timeout -k 5 50 metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
 run_pid=$!
 wait_for_saved_count out 30
 echo 2 > forcing.txt
 wait $run_pid
 first_exit_status=$?
 echo 1 > forcing.txt
-resume_job 50 "${run_arguments[@]}"
+resume_job $hang_timeout "${run_arguments[@]}"
 report_job_outcome '$4 == $3' "have the edited forcing (the first run had exit status $first_exit_status)"

@@ -30,8 +30,8 @@ write_local_site 4 'live_variables = ["RAIN_SCALE"]'
 export RAIN_SCALE=1.5
 start_job --config sites.toml -- ./model
 cancel_job_after 4
-RAIN_SCALE=$(is_control && echo 1.5 || echo 2.5) resume_job 40 --config sites.toml -- ./model
-resume_job 40 --config sites.toml -- ./model
+RAIN_SCALE=$(is_control && echo 1.5 || echo 2.5) resume_job $hang_timeout --config sites.toml -- ./model
+resume_job $hang_timeout --config sites.toml -- ./model
 replaced_count=$(sort -u handled.csv | cut -d, -f1 | uniq -d | wc -l)
 ((replaced_count == 0)) || report_failure "exit status $exit_status; handle_result got two values for each of $replaced_count units"
 report_job_outcome '$3 == 1.5 * ($1 + 1)' "have the other scale"

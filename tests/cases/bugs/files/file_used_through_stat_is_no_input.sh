@@ -11,5 +11,5 @@ command=(--workers 2 --table table.csv -- sh model.sh "$PWD/data" {x})
 start_job "${command[@]}"
 cancel_job_after 4
 is_control || touch data/levee_is_open
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "were computed with the marker"

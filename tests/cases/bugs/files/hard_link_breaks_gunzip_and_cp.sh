@@ -16,7 +16,7 @@ write_table 4
 problems=()
 for model in compressed_model restarted_model; do
   cp -r $model serial_$model && (cd serial_$model && sh -e run.sh) || report_setup_error "$model fails without metacomm"
-  run_job 50 --workers 2 --table table.csv --shared-input $model:. --output-column count=count.txt --discard-stdout \
+  run_job $hang_timeout --workers 2 --table table.csv --shared-input $model:. --output-column count=count.txt --discard-stdout \
     -- sh -e run.sh {x}
   ((exit_status == 0 && $(count_saved_rows out "\$4 == $line_count") == 4)) ||
     problems+=("$model has exit status $exit_status ($(metacomm failures out | grep -m 1 -E '^[0-9]+ units?:'));")

@@ -18,8 +18,8 @@ SCRIPT
 (echo x,basin; seq -f %g,1 12; seq -f %g,2 13 24) > table.csv
 sleep 1
 run_arguments=(--workers 3 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh {x} {basin})
-run_job 50 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 ((exit_status == 0 && $(count_saved_rows out '$5 == $3 * $4') == 24)) && report_pass "all 24 results are correct"
 first_outcome="exit status $exit_status: $(tail -n 1 stderr)"
-resume_job 50 "${run_arguments[@]}"
+resume_job $hang_timeout "${run_arguments[@]}"
 report_failure "$first_outcome; the resume has exit status $exit_status"

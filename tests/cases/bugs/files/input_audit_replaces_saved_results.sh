@@ -47,11 +47,11 @@ cancel_job_after 300
 for changed_unit_id in 100 150 200 250; do
   is_control || ./model "$segment_id" $changed_unit_id
   handled_count=$(cut -d, -f1 handled.csv | sort -u | wc -l)
-  resume_job 40 "${command[@]}"
+  resume_job $hang_timeout "${command[@]}"
   (($(cut -d, -f1 handled.csv | sort -u | wc -l) == handled_count)) || break
 done
 ./model "$segment_id" -1
-resume_job 50 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 replaced_count=$(sort -u handled.csv | cut -d, -f1 | uniq -d | wc -l)
 ((replaced_count == 0)) || report_failure "exit status $exit_status; handle_result got two results for each of $replaced_count units"
 require_success "the last resume"

@@ -16,5 +16,5 @@ command=(--workers 2 --table table.csv -- sh model.sh {x})
 start_job "${command[@]}"
 cancel_job_after 4
 echo 20 > "$data_directory/scale.txt"
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "come from the updated data set"

@@ -17,7 +17,7 @@ SCRIPT
 write_table 4
 problems=()
 for option in --shared-input --input; do
-  run_job 25 --workers 2 --table table.csv "$option" model:. "$option" pumping.txt:data/pumping.txt \
+  run_job $hang_timeout --workers 2 --table table.csv "$option" model:. "$option" pumping.txt:data/pumping.txt \
     --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}'
   wrong_count=$(count_saved_rows out '$4 != 10 * $3 - 3')
   ((exit_status == 2 || (exit_status == 0 && wrong_count == 0))) ||

@@ -18,6 +18,6 @@ SCRIPT
 target=data/storm.txt
 [ -z "${CONTROL:-}" ] || target=storm.txt
 write_table 4
-run_job 40 --workers 2 --table table.csv --shared-input model --input "storm_{x}.txt:$target" \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model --input "storm_{x}.txt:$target" \
   --output-column flow=flow.txt --discard-stdout -- sh -e model/run.sh "$target"
 report_job_outcome '$4 == 10 * $3' "were computed without model/data/roughness.txt"

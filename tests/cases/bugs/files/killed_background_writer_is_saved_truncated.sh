@@ -11,5 +11,5 @@ else
   echo '(for step in $(seq 40); do echo $step >> flow.txt; sleep 0.1; done) &' > run.sh
 fi
 write_table 2
-run_job 90 --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh run.sh {x}
+run_job $hang_timeout --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh run.sh {x}
 report_job_outcome 'split($4, values, " ") == 40' "have fewer than 40 time steps"

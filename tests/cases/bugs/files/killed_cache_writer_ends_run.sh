@@ -29,14 +29,14 @@ echo \$((\$1 * \$(wc -l < $PWD/cache/grid.txt))) > flow.txt
 SCRIPT
 write_table 12
 run_arguments=(--workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}')
-timeout -k 5 35 metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
+timeout -k 5 $hang_timeout metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
 run_pid=$!
-wait_until 20 test -s writer.log || report_setup_error "no member writes the cache"
+wait_until $hang_timeout test -s writer.log || report_setup_error "no member writes the cache"
 [ -n "${CONTROL:-}" ] || kill -KILL "$(head -n 1 writer.log)"
 touch continue
 wait $run_pid
 exit_status=$?
 ((exit_status == 0 && $(count_saved_rows out '$4 == 2 * $3') == 12)) && report_pass "all 12 results are correct"
 first_outcome="exit status $exit_status: $(tail -n 1 stderr)"
-resume_job 20 "${run_arguments[@]}"
+resume_job $hang_timeout "${run_arguments[@]}"
 report_failure "$first_outcome; the resume has exit status $exit_status"

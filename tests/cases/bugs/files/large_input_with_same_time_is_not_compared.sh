@@ -16,5 +16,5 @@ start_job "${command[@]}"
 cancel_job_after 4
 echo 20 | dd of=data/terrain.bin conv=notrunc status=none
 touch --date 2020-01-01 data/terrain.bin
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "come from the corrected file"

@@ -13,7 +13,7 @@ echo 'ln state.bin fort.10; echo $1 | dd of=fort.10 conv=notrunc; head -c 2 stat
 write_table 2
 problems=()
 for wrapper in compress.sh link.sh; do
-  run_job 28 --workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
+  run_job $hang_timeout --workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
     -- sh -e $wrapper '{x}'
   correct_count=$(count_saved_rows out '$4 == $3')
   ((exit_status == 0 && correct_count == 2)) ||

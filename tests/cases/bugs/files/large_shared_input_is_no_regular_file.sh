@@ -16,7 +16,7 @@ truncate -s 1M model/tiles/north.bin
 truncate -s "$tile_size" model/tiles/south.bin
 echo 'find tiles -type f | wc -l' > model/run.sh
 write_table 2
-run_job 35 --workers 1 --table table.csv --shared-input model:. --scratch-directory "$scratch_directory" \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --scratch-directory "$scratch_directory" \
   --output-column tile_count=- --discard-stdout -- sh -e run.sh '{x}'
 require_success "the run"
 report_job_outcome "\$4 == 2" "lack the large tile"

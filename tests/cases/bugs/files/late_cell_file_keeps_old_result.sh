@@ -12,8 +12,8 @@ cat > model.sh <<'SCRIPT'
 [ "$1" = none ] || cat "$1"
 SCRIPT
 printf 1 > levee.txt
-run_job 60 --workers 2 --table table.csv -- sh model.sh '{levee}'
+run_job $hang_timeout --workers 2 --table table.csv -- sh model.sh '{levee}'
 require_success "the first run"
 printf 2 > levee.txt
-resume_job 60 --workers 2 --accept-changes --table table.csv -- sh model.sh '{levee}'
+resume_job $hang_timeout --workers 2 --accept-changes --table table.csv -- sh model.sh '{levee}'
 report_job_outcome '$3 == "none" || $4 == 2' "come from the old levee.txt"

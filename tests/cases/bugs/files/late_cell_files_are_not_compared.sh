@@ -10,12 +10,12 @@ chmod +x model.sh
 echo 5 > breach.txt
 { echo breach; yes none | head -$([ -n "${CONTROL:-}" ] && echo 99 || echo 100); yes breach.txt | head -3; } > table.csv
 arguments=(--workers 2 --table table.csv --output-column y=- --discard-stdout -- ./model.sh '{breach}')
-run_job 30 "${arguments[@]}"
+run_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 
 echo 7 > breach.txt
 yes breach.txt | head -3 >> table.csv
-resume_job 30 --append "${arguments[@]}"
+resume_job $hang_timeout --append "${arguments[@]}"
 old_count=$(count_saved_rows out '$4 == 5')
 new_count=$(count_saved_rows out '$4 == 7')
 summary="exit status $exit_status; $old_count results have the old file, and $new_count the new one"

@@ -11,6 +11,6 @@ echo '{x}' > parameters.tpl
 echo 'printf %s "$(cat "$1/parameters.txt")"' > model/run.sh
 { echo x,scenario; is_control || seq -f %g,present 1 20; seq -f %g,future 21 40; } > table.csv
 write_local_site 1 'order = "id"'
-run_job 60 --config sites.toml --table table.csv --shared-input model:. --template parameters.tpl:present/parameters.txt \
+run_job $hang_timeout --config sites.toml --table table.csv --shared-input model:. --template parameters.tpl:present/parameters.txt \
   -- sh run.sh {scenario}
 report_job_outcome '$5 == $3' "have the base file's value"

@@ -13,6 +13,6 @@ directory=model/forcing
 [ -z "${CONTROL:-}" ] || directory=rain
 echo "cat $directory/* > flow.txt" > model/run.sh
 write_table 4
-run_job 40 --workers 2 --table table.csv --shared-input model --input 'rain_{x}:rain' --output-column flow=flow.txt \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model --input 'rain_{x}:rain' --output-column flow=flow.txt \
   --discard-stdout -- sh -e model/run.sh '{seed}'
 report_job_outcome '$4 == $3' "come from the trial's storm"

@@ -16,6 +16,6 @@ SCRIPT
 cp -a model serial_model
 (cd serial_model && sh -e run.sh 1 && [ "$(cat state.txt)" = 101 ]) || report_setup_error "the serial run starts cold"
 write_table 4
-run_job 40 --workers 2 --table table.csv --shared-input model:. --output-column storage=state.txt --discard-stdout \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model:. --output-column storage=state.txt --discard-stdout \
   -- sh -e run.sh '{x}'
 report_job_outcome '$4 == 100 + $3' "come from a cold start"

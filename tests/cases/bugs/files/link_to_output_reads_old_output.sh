@@ -14,6 +14,6 @@ SCRIPT
 (cd model && sh -e run.sh 50 && [ "$(cat flow.txt)" = 100 ]) || report_setup_error "the serial run failed"
 [ -z "${CONTROL:-}" ] || rm model/runoff.txt
 write_table 4
-run_job 40 --workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt \
   --output-column runoff=runoff.txt --discard-stdout -- sh -e run.sh '{x}'
 report_job_outcome '$4 == 2 * $3' "come from the old runoff.txt"

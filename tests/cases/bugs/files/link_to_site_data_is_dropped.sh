@@ -15,7 +15,7 @@ storage=0
 printf $((storage + $1))
 SCRIPT
 (echo x; seq 4) > table.csv
-run_on_origin timeout -k 5 60 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" --shared-input "$work_directory/model:." -- sh -e run.sh '{x}' 2> stderr
 exit_status=$?
 ((exit_status == 1 || exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"

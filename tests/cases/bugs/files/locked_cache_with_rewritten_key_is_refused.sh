@@ -14,6 +14,6 @@ printf %s \$(cat forcing.txt)
 SCRIPT
 printf '%s\n' x 1 2 3 3 1 2 2 2 3 1 > table.csv
 write_local_site 1 'order = "id"'
-run_job 25 --config sites.toml --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome "\$3 == \$4" "are those of another scenario"

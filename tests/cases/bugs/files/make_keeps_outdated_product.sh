@@ -16,12 +16,12 @@ touch -d '1 day ago' model/grid.txt
 write_table 4
 run_arguments=(--workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout
   -- sh -e run.sh {x})
-run_job 50 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 
 echo 7 > model/dem.txt
 [ -z "${CONTROL:-}" ] || rm model/grid.txt
 cp -a model serial_model && (cd serial_model && sh -e run.sh 1 && [ "$(cat flow.txt)" = 7 ]) ||
   report_setup_error "the serial run does not use the corrected dem.txt"
-resume_job 50 --recompute "${run_arguments[@]}"
+resume_job $hang_timeout --recompute "${run_arguments[@]}"
 report_job_outcome '$4 == 7 * $3' "come from the old dem.txt after --recompute"

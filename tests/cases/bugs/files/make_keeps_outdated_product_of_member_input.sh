@@ -14,5 +14,5 @@ for x in 1 2 3 4; do
 done
 echo 'make -s -C basin && printf $(($1 * $(cat basin/grid.txt)))' > model.sh
 write_table 4
-run_job 50 --workers 1 --table table.csv --input 'basin{x}:basin' -- sh model.sh {x}
+run_job $hang_timeout --workers 1 --table table.csv --input 'basin{x}:basin' -- sh model.sh {x}
 report_job_outcome '$4 == 7 * $3' "come from the outdated grid.txt"

@@ -20,8 +20,8 @@ printf \$((rain * \$1))
 SCRIPT
 write_table 80
 write_local_site 2 'order = "id"'
-job_timeout=240 start_job --config sites.toml --table table.csv --input 'rain/{x}.txt:rain.txt' -- sh model.sh {x}
-wait_until 120 has_status out "status['saved_count'] == 4" || report_setup_error "4 units were not saved"
+start_job --config sites.toml --table table.csv --input 'rain/{x}.txt:rain.txt' -- sh model.sh {x}
+wait_until $hang_timeout has_status out "status['saved_count'] == 4" || report_setup_error "4 units were not saved"
 write_inputs 20 $(is_control && echo 2020-01-02 || echo 2020-01-01)
 touch barrier
 wait_for_job

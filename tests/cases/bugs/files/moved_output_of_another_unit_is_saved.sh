@@ -13,7 +13,7 @@ sleep 0.04
 $([ -n "${CONTROL:-}" ] && echo cp || echo mv) $PWD/model_output/flow.txt .
 SCRIPT
 write_table 30
-run_job 60 --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh {x}
+run_job $hang_timeout --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh {x}
 ((exit_status == 2)) && report_pass "refused: $(tail -n 1 stderr)"
 wrong_count=$(count_saved_rows out '$4 != 10 * $3')
 ((exit_status <= 1 && wrong_count == 0)) && report_pass "every saved result is the member's own"

@@ -20,7 +20,7 @@ end
 FORTRAN
 gfortran model.f90 -o model || report_setup_error "model.f90 does not compile"
 printf '%s\n' x 1 > table.csv
-run_job 30 --workers 1 --table table.csv -- ./model '{x}'
+run_job $hang_timeout --workers 1 --table table.csv -- ./model '{x}'
 stop_count=$(metacomm export out 2> /dev/null | grep -oE '^0,saved,1,"?[0-9]+' | grep -oE '[0-9]+$')
 [ -n "$stop_count" ] || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 ((stop_count < 2500)) && report_pass "$stop_count voluntary context switches"

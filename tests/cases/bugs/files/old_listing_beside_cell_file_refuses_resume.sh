@@ -16,10 +16,10 @@ write_rows() { (echo x,control_file; seq -f %g,basin/model.nam "$1") > table.csv
 run_arguments=(--workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout
   -- sh -e run.sh '{x}' '{control_file}')
 write_rows 4
-run_job 25 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 [ -n "${CONTROL:-}" ] || sh run.sh 5 basin/model.nam
 write_rows 8
-resume_job 25 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 ((exit_status == 0 && $(count_saved_rows out '$5 == 10 * $3') == 8)) && report_pass "all 8 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

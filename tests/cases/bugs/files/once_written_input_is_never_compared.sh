@@ -18,7 +18,7 @@ sleep 0.5
 echo \$((rain * factor)) > flow.txt
 SCRIPT
 if [ -z "${CONTROL:-}" ]; then
-  run_job 30 "${run_arguments[@]}"
+  run_job $hang_timeout "${run_arguments[@]}"
   ((exit_status == 2)) || report_setup_error "the first wrapper has exit status $exit_status"
 fi
 
@@ -28,10 +28,10 @@ sed "s/^rain=.*/rain=\$1/" $parameter_path > parameters.txt
 . ./parameters.txt
 echo \$((rain * factor)) > flow.txt
 SCRIPT
-resume_job 30 --recompute "${run_arguments[@]}"
+resume_job $hang_timeout --recompute "${run_arguments[@]}"
 require_success "the corrected wrapper"
 
 write_parameters 2
 write_table 9
-resume_job 30 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 report_job_outcome '$4 == 2 * $3' "have the old factor, and the others the new"

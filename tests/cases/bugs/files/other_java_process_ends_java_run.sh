@@ -17,12 +17,12 @@ JAVA
 javac Model.java || report_setup_error "Model.java does not compile; install default-jdk-headless"
 java -cp . Model 0 110000 &
 counter_path=/tmp/hsperfdata_$(id -un)/$!
-wait_until 10 test -s "$counter_path" || report_setup_error "$counter_path does not exist"
+wait_until $hang_timeout test -s "$counter_path" || report_setup_error "$counter_path does not exist"
 [ "$(stat -f -c %T /tmp)" != tmpfs ] || report_setup_error "/tmp is a tmpfs, which has no writeback"
 while sleep 3; do sync "$counter_path"; done &
 
 write_table 30
-run_job 90 --workers 2 --table table.csv --shared-input Model.class --output-column flow=flow.txt --discard-stdout \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input Model.class --output-column flow=flow.txt --discard-stdout \
   -- java "-XX:$([ -n "${CONTROL:-}" ] && echo - || echo +)UsePerfData" -cp . Model {x} 500
 ((exit_status == 0 && $(count_saved_rows out '$4 == 10 * $3') == 30)) && report_pass "all 30 results are correct"
 report_failure "exit status $exit_status with $(count_saved_rows out) of 30 saved: $(tail -n 1 stderr)"

@@ -13,7 +13,7 @@ cat > model/run.sh <<'SCRIPT'
 echo "$1" > results_v2/flow.txt
 SCRIPT
 write_table 3
-run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column "flow=$output_path" --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column "flow=$output_path" --discard-stdout \
   -- sh -e run.sh '{x}'
 correct_count=$(count_saved_rows out "\$4 == \$3")
 ((exit_status == 0 && correct_count == 3)) && report_pass "all 3 results are correct"

@@ -22,7 +22,7 @@ C
 cc model.c -o model/model || report_setup_error "model.c does not compile"
 (cd model && ./model 2 50) || report_setup_error "the serial run failed"
 write_table 3
-run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
+run_job $hang_timeout --workers 1 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout \
   -- ./model 3 '{x}'
 correct_count=$(count_saved_rows out "\$4 == \"0 0 \" \$3")
 ((exit_status == 0 && correct_count == 3)) && report_pass "all 3 results are correct"

@@ -12,11 +12,11 @@ write_table 40
 write_local_site 3
 command=(--config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x})
 if ! is_control; then
-  run_job 50 "${command[@]}"
+  run_job $hang_timeout "${command[@]}"
   ((exit_status == 2)) && declaration=$(grep -o -m 1 'ignored_paths = \[.*\]' stderr) ||
     report_failure "exit status $exit_status without ignored_paths: $(tail -n 1 stderr)"
   sed -i "1i $declaration" sites.toml
 fi
-resume_job 50 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == $3' "are wrong"

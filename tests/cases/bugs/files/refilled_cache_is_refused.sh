@@ -14,6 +14,6 @@ printf \$((scale * \$1))
 SCRIPT
 write_table 20
 write_local_site 1 'order = "id"'
-run_job 50 --config sites.toml --table table.csv -- sh model.sh {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh {x}
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == 10 * $3' "are wrong"

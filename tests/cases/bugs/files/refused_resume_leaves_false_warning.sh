@@ -9,14 +9,14 @@ source "$(dirname "$0")/../../lib/common.sh"
 printf 'live_variables = ["SCALE"]\n[[site]]\nname = "lab"\nworkers = 2\n' > sites.toml
 # shellcheck disable=SC2016 # The member's shell expands it.
 options=(--config sites.toml --table table.csv --output-column value=- --discard-stdout -- sh -c 'echo $(({x} * SCALE))')
-SCALE=1 run_job 30 "${options[@]}"
+SCALE=1 run_job $hang_timeout "${options[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 metacomm retry out --units 8-11 > /dev/null || report_setup_error "retry failed"
 if [ -z "${CONTROL:-}" ]; then
-  SCALE=2 resume_job 30 "${options[@]}"
+  SCALE=2 resume_job $hang_timeout "${options[@]}"
   ((exit_status == 2)) || report_setup_error "the resume with SCALE=2 has exit status $exit_status"
 fi
-SCALE=1 resume_job 30 "${options[@]}"
+SCALE=1 resume_job $hang_timeout "${options[@]}"
 ((exit_status == 0 && $(count_saved_rows out "\$4 == \$3") == 12)) || report_setup_error "the last run has exit status $exit_status"
 metacomm export out 2> export.log > /dev/null
 metacomm verify out > verify.log 2>&1

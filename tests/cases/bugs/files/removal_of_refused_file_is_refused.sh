@@ -14,10 +14,10 @@ start_job "${command[@]}"
 cancel_job_after 4
 echo 5 > inflows/south.txt
 if ! is_control; then
-  resume_job 40 "${command[@]}"
+  resume_job $hang_timeout "${command[@]}"
   ((exit_status == 2)) || report_failure "the resume with the added file has exit status $exit_status"
 fi
 rm inflows/south.txt
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 ((exit_status == 0)) || report_failure "with the original files, exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == 10 * $3' "include the added file"

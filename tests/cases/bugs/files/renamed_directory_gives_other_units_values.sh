@@ -15,5 +15,5 @@ sleep 0.3
 value=$(cat "$1/$3/in.txt") && printf %s "$value"
 SCRIPT
 write_table 30
-run_job 60 --workers 3 --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo 'run_{x}' || echo run)
+run_job $hang_timeout --workers 3 --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo 'run_{x}' || echo run)
 report_job_outcome '$4 == $3' "are those of another member"

@@ -28,5 +28,5 @@ echo 10 > scale.txt
 start_job --workers 2 -- ./wrapper
 cancel_job_after 4
 echo 20 > scale.txt
-resume_job 40 --workers 2 -- ./wrapper
+resume_job $hang_timeout --workers 2 -- ./wrapper
 report_job_outcome '$3 == 10 * ($1 + 1)' "come from the edited scale.txt"

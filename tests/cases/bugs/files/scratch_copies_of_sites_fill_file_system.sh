@@ -20,7 +20,7 @@ echo "$1"
 SCRIPT
 printf '[[site]]\nname = "%s"\nworkers = 1\n' s0 s1 s2 > sites.toml
 { echo x; seq 12; } > table.csv
-run_job 32 --config sites.toml --table table.csv --shared-input model:. --scratch-directory "$PWD/scratch" \
+run_job $hang_timeout --config sites.toml --table table.csv --shared-input model:. --scratch-directory "$PWD/scratch" \
   --output-column value=- --discard-stdout -- sh -e run.sh '{x}'
 saved_count=$(count_saved_rows out)
 ((exit_status == 0 && saved_count == 12)) && report_pass "all 12 results are saved"

@@ -12,6 +12,6 @@ echo \$1 > flow.txt
 [ \$((\$1 % 3)) != 0 ] || flock -x $PWD/best.lock sh -c "echo \$1 > $PWD/best.txt"
 SCRIPT
 write_table 24
-run_job 40 --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}'
+run_job $hang_timeout --workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}'
 ((exit_status == 0 && $(count_saved_rows out '$4 == $3') == 24)) && report_pass "all 24 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

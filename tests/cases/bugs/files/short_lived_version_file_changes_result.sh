@@ -15,9 +15,9 @@ SCRIPT
 write_table 10
 write_local_site 1 'order = "id"'
 start_job --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x}
-wait_until 30 grep -qs started progress || report_setup_error "member 4 has not started"
+wait_until $hang_timeout grep -qs started progress || report_setup_error "member 4 has not started"
 is_control || echo newer > project/.python-version
-wait_until 30 grep -qs selected progress || report_setup_error "member 4 has not selected its version"
+wait_until $hang_timeout grep -qs selected progress || report_setup_error "member 4 has not selected its version"
 rm -f project/.python-version
 wait_for_job
 report_job_outcome '$4 == "old"' "come from the other version"

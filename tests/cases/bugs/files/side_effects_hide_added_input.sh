@@ -17,5 +17,5 @@ command=(--workers 2 --table table.csv -- sh model.sh "$PWD/inflows" {x} $(is_co
 start_job "${command[@]}"
 cancel_job_after 4
 echo 5 > inflows/south.txt
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "include the added file"

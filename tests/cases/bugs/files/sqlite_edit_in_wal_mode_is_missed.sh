@@ -23,7 +23,7 @@ import basin, metacomm
 values = metacomm.map(basin.simulate, {"x": range(1, 81)}, output="out", workers=2, progress=False)["value"][:]
 print(sorted({int(value) // (index + 1) for index, value in enumerate(values)}))
 PYTHON
-(wait_until 30 has_status out "status['saved_count'] >= 20" && run_sql 'update settings set scale = 20;' && touch is_edited) &
+(wait_until $hang_timeout has_status out "status['saved_count'] >= 20" && run_sql 'update settings set scale = 20;' && touch is_edited) &
 run_script
 [ -e is_edited ] || report_setup_error "the database was not edited"
 report_script_outcome "[10]" "the scales of the saved results"

@@ -17,5 +17,5 @@ gfortran model.f90 -o project/model || report_setup_error "model.f90 does not co
 echo "cd $PWD/project; exec 9> lock; flock 9; echo \$1 | ./model; printf %s \$(cat out.txt)" > model.sh
 write_table 30
 write_local_site 3 'order = "id"'
-run_job 25 --config sites.toml --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 report_job_outcome "\$3 == \$4" "are another member's output"

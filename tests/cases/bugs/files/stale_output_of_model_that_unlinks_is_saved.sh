@@ -16,5 +16,5 @@ printf %s "\$(cat out.txt)"
 SCRIPT
 write_table 20
 printf '%s\n' 'order = "id"' '[[site]]' 'name = "home"' 'workers = 1' > sites.toml
-run_job 50 --config sites.toml --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 report_job_outcome '$4 == 10 * $3' "are the previous member's output"

@@ -12,5 +12,5 @@ printf %s "$(cat out.txt)"
 SCRIPT
 write_table 20
 write_local_site 1 'order = "id"'
-run_job 60 --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo 99 || echo 5)
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x} $(is_control && echo 99 || echo 5)
 report_job_outcome '$4 == 10 * $3' "are the previous member's output"

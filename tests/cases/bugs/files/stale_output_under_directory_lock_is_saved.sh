@@ -12,5 +12,5 @@ $([ -n "${CONTROL:-}" ] || echo 'exec 9> project.lock; flock 9')
 printf %s "\$(cat out.txt)"
 SCRIPT
 write_table 20
-run_job 50 --workers "$([ -n "${CONTROL:-}" ] && echo 1 || echo 2)" --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --workers "$([ -n "${CONTROL:-}" ] && echo 1 || echo 2)" --table table.csv -- sh model.sh '{x}'
 report_job_outcome '$4 == 10 * $3' "are the previous member's output"

@@ -27,5 +27,5 @@ C
 compile_program model.c model -DRESULT_HANDLER=$(is_control && echo NULL || echo print_progress)
 echo '[ $(($1 % 5)) = 0 ] || echo $((10 * $1)) > out.txt' > model.sh
 write_local_site 1 'order = "id"'
-run_job 50 --config sites.toml -- ./model
+run_job $hang_timeout --config sites.toml -- ./model
 report_job_outcome '$3 == 10 * ($1 + 1)' "are the previous unit's output"

@@ -14,5 +14,5 @@ printf %s \$(cat out.txt)
 SCRIPT
 write_table 30
 write_local_site 3 'order = "id"'
-run_job 25 --config sites.toml --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 report_job_outcome "\$3 == \$4" "are another member's output"

@@ -17,6 +17,6 @@ echo 'echo $(($(cat fort.10) * $(cat rain.txt))) > flow.txt' >> model/run.sh
 echo '{roughness}' > parameters.txt.tpl
 echo '{rain}' > rain.txt.tpl
 printf '%s\n' roughness,rain 2,10 3,20 4,30 5,40 > table.csv
-run_job 60 --workers 2 --table table.csv --shared-input model:. --template parameters.txt.tpl --template rain.txt.tpl \
+run_job $hang_timeout --workers 2 --table table.csv --shared-input model:. --template parameters.txt.tpl --template rain.txt.tpl \
   --output-column flow=flow.txt --discard-stdout -- sh -e run.sh
 report_job_outcome '$5 == $3 * $4' "have the base file's roughness"

@@ -10,7 +10,7 @@ for day in \$(seq 1000); do [ ! -e $PWD/overrides/member_$(is_control || echo "\
 SCRIPT
 write_table 100
 write_local_site 2
-run_job 50 --config sites.toml --table table.csv -- sh model.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 require_success "the run"
 size_kb=$(du -sk out | cut -f 1)
 ((size_kb < 2000)) && report_pass "the output directory has $size_kb kB"

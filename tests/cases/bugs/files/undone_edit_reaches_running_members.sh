@@ -12,11 +12,11 @@ while read -r rain; do total=\$((total + rain)); echo >> $PWD/progress.log; slee
 echo \$total > total.txt
 SCRIPT
 write_table 2
-timeout -k 5 60 metacomm run --quiet --output out --workers 2 --table table.csv --output-column total=total.txt \
+timeout -k 5 $hang_timeout metacomm run --quiet --output out --workers 2 --table table.csv --output-column total=total.txt \
   --discard-stdout -- sh -e run.sh {x} 2> stderr &
 run_pid=$!
 has_progressed() { [ -e progress.log ] && (($(wc -l < progress.log) >= 20)); }
-wait_until 30 has_progressed || report_setup_error "the members did not start"
+wait_until $hang_timeout has_progressed || report_setup_error "the members did not start"
 tr 1 9 < original.txt > edited.txt
 cp edited.txt forcing.txt
 sleep 1

@@ -16,7 +16,7 @@ yes terrain | head -c 300M > model/terrain.bin
 printf 'stall_timeout = "5s"\n[[site]]\nname = "s0"\nworkers = 1\n' > sites.toml
 { echo x; seq 3; } > table.csv
 # Without capabilities, the mode also applies to the owner.
-timeout -k 5 35 setpriv --bounding-set=-all --inh-caps=-all metacomm run --quiet --output out --config sites.toml \
+timeout -k 5 $hang_timeout setpriv --bounding-set=-all --inh-caps=-all metacomm run --quiet --output out --config sites.toml \
   --table table.csv --shared-input model:. --scratch-directory "$PWD/scratch" -- head -c '{x}' terrain.bin > stdout 2> stderr
 exit_status=$?
 saved_count=$(count_saved_rows out)
@@ -24,5 +24,5 @@ saved_count=$(count_saved_rows out)
   report_failure "exit status $exit_status, $saved_count of 3 results: $(grep -m 1 denied stderr)"
 # shellcheck disable=SC2317 # wait_until calls it.
 has_no_copy() { [ -z "$(find scratch -type f -size +1M)" ]; }
-wait_until 10 has_no_copy || report_failure "a copy of the input remains in the scratch directory"
+wait_until $hang_timeout has_no_copy || report_failure "a copy of the input remains in the scratch directory"
 report_pass "all 3 results are saved"

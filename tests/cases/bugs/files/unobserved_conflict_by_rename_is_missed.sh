@@ -9,6 +9,6 @@ printf 0 > project/in.txt
 echo "cd \$1; sed -i s/.*/\$2/ in.txt; sleep 0.3; cat in.txt" > model.sh
 write_local_site 3 "observe = $(is_control && echo true || echo false)"
 write_table 40
-run_job 50 --config sites.toml --table table.csv -- sh model.sh "$PWD/project" '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh "$PWD/project" '{x}'
 is_control || grep -q 'unobserved = {' stderr || report_failure "exit status $exit_status, and no request for a declaration"
 report_job_outcome "\$4 == \$3" "are those of another member"

@@ -17,7 +17,7 @@ PYTHON
 mkdir project
 write_table 40
 write_local_site 4 "$(is_control || format_unobserved true)"
-run_job 50 --config sites.toml --table table.csv -- "$python" model.py "$PWD/project/runs.db" '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv -- "$python" model.py "$PWD/project/runs.db" '{x}'
 row_count=$("$python" -c 'import sqlite3; print(*sqlite3.connect("project/runs.db").execute("select count(*) from runs").fetchone())')
 ((exit_status == 0 && row_count == 40)) && report_pass "each member has run once"
 report_failure "exit status $exit_status; 40 members have inserted $row_count rows $(tail -n 1 stderr)"

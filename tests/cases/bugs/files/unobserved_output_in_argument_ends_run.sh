@@ -14,6 +14,6 @@ printf \$1 | tee out.txt
 SCRIPT
 write_table 20
 write_local_site 1 'order = "id"' "$(is_control || format_unobserved true)"
-run_job 50 --config sites.toml --table table.csv -- sh model.sh {x} "$PWD/project/latest.txt"
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh {x} "$PWD/project/latest.txt"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == $3' "are wrong"

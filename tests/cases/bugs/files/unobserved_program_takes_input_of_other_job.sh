@@ -31,6 +31,6 @@ cancel_job_after 10
 is_control || metacomm cancel out_wet > /dev/null 2>&1
 echo 2 > wet.txt
 release_barrier
-resume_job 25 --config sites.toml -- ./model dry.txt 200
+resume_job $hang_timeout --config sites.toml -- ./model dry.txt 200
 ((exit_status == 0)) && report_pass "the resume has succeeded"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

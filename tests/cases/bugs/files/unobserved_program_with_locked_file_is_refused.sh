@@ -28,6 +28,6 @@ compile_program model.c model
 arguments=(best.txt)
 ! is_control || arguments=()
 write_local_site 1 'order = "id"' "$(format_unobserved true)"
-run_job 25 --config sites.toml -- ./model "${arguments[@]}"
+run_job $hang_timeout --config sites.toml -- ./model "${arguments[@]}"
 ((exit_status == 0)) && report_pass "all units are saved"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

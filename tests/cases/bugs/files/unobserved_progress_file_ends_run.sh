@@ -15,6 +15,6 @@ echo \$1 > flow.txt
 SCRIPT
 write_table 30
 sleep 0.1
-run_job 40 --config sites.toml --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}'
+run_job $hang_timeout --config sites.toml --table table.csv --output-column flow=flow.txt --discard-stdout -- sh -e run.sh '{x}'
 ((exit_status == 0 && $(count_saved_rows out '$4 == $3') == 30)) && report_pass "all 30 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

@@ -15,5 +15,5 @@ command=(--config sites.toml --table table.csv -- project/wrapper.sh {x})
 start_job "${command[@]}"
 cancel_job_after 4
 echo 20 > data/scale.txt
-resume_job 40 "${command[@]}"
+resume_job $hang_timeout "${command[@]}"
 report_job_outcome '$4 == 10 * $3' "come from the edited scale.txt"

@@ -29,5 +29,5 @@ start_job --config sites.toml -- ./model
 cancel_job_after 4
 (echo 1; seq 102 120) > rain.txt
 release_barrier
-resume_job 40 --config sites.toml -- ./model
+resume_job $hang_timeout --config sites.toml -- ./model
 report_job_outcome '$3 == $1 + 1' "come from the edited rain.txt"

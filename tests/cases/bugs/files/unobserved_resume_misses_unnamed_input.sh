@@ -27,5 +27,5 @@ echo 10 > scale.txt
 start_job --config sites.toml -- ./model
 cancel_job_after 4
 echo 20 > scale.txt
-resume_job 40 --config sites.toml -- ./model
+resume_job $hang_timeout --config sites.toml -- ./model
 report_job_outcome '$3 == 10 * ($1 + 1)' "come from the edited scale.txt"

@@ -8,7 +8,7 @@ mkdir reports
 echo "[ \$1 -le 6 ] || exit 1; echo \$1 >> $PWD/executions; echo done > $PWD/reports/\$1; printf \$1" > model.sh
 write_table 16
 write_local_site 1 'order = "id"' "$(is_control || format_unobserved true)"
-run_job 90 --config sites.toml --table table.csv -- sh model.sh {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh {x}
 (($(count_saved_rows out) == 6)) || report_setup_error "$(count_saved_rows out) members are saved"
 repetition_count=$(($(wc -l < executions) - 6))
 ((repetition_count == 0)) && report_pass "each saved member has run once"

@@ -8,5 +8,5 @@ mkdir project
 echo 'cd "$1"; echo "$2" > in.txt; sleep 0.2; printf "%s" "$(cat in.txt)"' > model.sh
 write_old_kernel_site 3
 write_table 30
-run_job 60 --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x}
+run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh "$PWD/project" {x}
 report_job_outcome '$4 == $3' "are those of another member"

@@ -15,6 +15,6 @@ run_table 1 &
 wait_for_saved_count out 1
 [ -n "${CONTROL:-}" ] || echo 'calibrate next' > model/notes.txt
 { run_table 2 2> stderr; echo $? > exit_status; } &
-wait_until 30 has_extension_ended || report_setup_error "the second command has had no effect"
+wait_until $hang_timeout has_extension_ended || report_setup_error "the second command has had no effect"
 [ -s exit_status ] || report_pass "the job has 2 workers"
 report_failure "exit status $(cat exit_status): $(tail -n 1 stderr)"

@@ -30,7 +30,7 @@ FORTRAN
 gfortran model.f90 -o model || report_setup_error "model.f90 does not compile with gfortran"
 export MODEL_LOG=$PWD/run.log
 write_table 9
-run_job 60 --workers 3 --table table.csv --output-column flow=flow.txt --discard-stdout \
+run_job $hang_timeout --workers 3 --table table.csv --output-column flow=flow.txt --discard-stdout \
   -- ./model {x} "$([ -n "${CONTROL:-}" ] && echo 10 || echo 1500)"
 ((exit_status == 0 && $(count_saved_rows out '$4 == 10 * $3') == 9)) && report_pass "all 9 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

@@ -13,10 +13,10 @@ echo 'echo $(($1 * $(cat v1/rain.txt))) > flow.txt' > model/run.sh
 run_arguments=(--workers 2 --table table.csv --shared-input model:. --output-column flow=flow.txt --discard-stdout
   -- sh -e run.sh '{x}')
 write_table 4
-run_job 25 "${run_arguments[@]}"
+run_job $hang_timeout "${run_arguments[@]}"
 require_success "the first run"
 [ -n "${CONTROL:-}" ] || ln -sfn v2 model/latest
 write_table 8
-resume_job 25 --append "${run_arguments[@]}"
+resume_job $hang_timeout --append "${run_arguments[@]}"
 ((exit_status == 0 && $(count_saved_rows out '$4 == $3') == 8)) && report_pass "all 8 results are correct"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

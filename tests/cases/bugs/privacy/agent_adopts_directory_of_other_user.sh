@@ -25,11 +25,11 @@ TOML
 { echo x; seq 20; } > owner/members.csv
 { seq 100000; echo 111; } > owner/data.txt
 run_table() {
-  run_as_owner timeout 50 metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input data.txt \
+  run_as_owner timeout $hang_timeout metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input data.txt \
     -- sh -c 'sleep 0.3; tail -1 data.txt' > log 2>&1
 }
 run_table &
-wait_until 30 has_status owner/out "status['saved_count'] >= 2" || report_setup_error "2 units were not saved within 30 s"
+wait_until $hang_timeout has_status owner/out "status['saved_count'] >= 2" || report_setup_error "2 units were not saved within $hang_timeout s"
 site_directory=$(echo /tmp/b-*)
 cached_path=$(echo "$site_directory"/workers/shared-inputs/b/"$(sha256sum < owner/data.txt | cut -c1-64)")
 cached_time=$(stat -c %Y "$cached_path") || report_setup_error "the site has no cached copy of data.txt"

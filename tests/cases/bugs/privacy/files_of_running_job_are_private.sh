@@ -52,7 +52,7 @@ check_access() {
 
 output_directories=("$work_directory/owner/out")
 has_checkpoint() { [ -n "$(find scratch -path '*/checkpoints/*' -type f -size +0)" ]; }
-wait_until 60 has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -1 log)"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -1 log)"
 secret=$(cat "$(find owner/out -name secret | head -1)") || report_setup_error "the job has no secret"
 check_access "during the run"
 flock -u "$barrier"

@@ -41,7 +41,7 @@ grep -q 'takeover is available' status.txt || report_setup_error "takeover is no
 list_origin_pids() { grep -lzx HISTORY_HOST=127.0.0.1 /proc/[0-9]*/environ 2> /dev/null | cut -d/ -f3; }
 { kill -STOP $(list_origin_pids); while kill -KILL $(list_origin_pids); do sleep 0.05; done; } 2> /dev/null
 has_new_master() { grep -qsE '"master_host": ?"127.0.0.[23]"' disks/127.0.0.[23]/home/.metacomm/*/holders/*/master_status.json; }
-wait_until 30 has_new_master || report_setup_error "no replica took over within 30 s"
+wait_until $hang_timeout has_new_master || report_setup_error "no replica took over within 30 s"
 
 for host in 127.0.0.{2,3}; do
   for command in status export; do

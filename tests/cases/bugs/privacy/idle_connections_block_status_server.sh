@@ -5,11 +5,11 @@
 source "$(dirname "$0")/../../lib/users.sh"
 
 printf 'x\n1\n' > owner/members.csv
-run_as_owner timeout 60 metacomm run --quiet --output out --workers 1 --table members.csv -- echo {x} > log 2>&1 ||
+run_as_owner timeout $hang_timeout metacomm run --quiet --output out --workers 1 --table members.csv -- echo {x} > log 2>&1 ||
   report_setup_error "the run failed: $(tail -1 log)"
 token=example-token-0123456789
 run_as_owner env METACOMM_STATUS_TOKEN=$token metacomm status out --serve --port 8080 > server.log 2>&1 &
-wait_until 10 grep -q http://127.0.0.1: server.log || report_setup_error "the server printed no URL"
+wait_until $hang_timeout grep -q http://127.0.0.1: server.log || report_setup_error "the server printed no URL"
 
 idle_count=$([ -n "${CONTROL:-}" ] && echo 4 || echo 64)
 run_as_other "$python" -u -c '
@@ -20,7 +20,7 @@ for _ in range(int(sys.argv[1])):
     time.sleep(0.01)
 print("connected")
 time.sleep(60)' $idle_count > client.log 2>&1 &
-wait_until 30 grep -q connected client.log || report_setup_error "the idle connections were not opened"
+wait_until $hang_timeout grep -q connected client.log || report_setup_error "the idle connections were not opened"
 
 elapsed_seconds=$(run_as_owner "$python" -c '
 import sys, time, urllib.request

@@ -37,13 +37,13 @@ TOML
 if [ -n "${CONTROL:-}" ]; then
   { echo x; seq 1000; } > members.csv
   metacomm run --quiet --config sites.toml --output out --table members.csv -- sleep 0.3 > log 2>&1 &
-  wait_until 30 has_status out "all(site['saved_count'] for site in status['sites'])"
+  wait_until $hang_timeout has_status out "all(site['saved_count'] for site in status['sites'])"
 else
   metacomm run --quiet --config sites.toml --output out -- ./barriers > log 2>&1 &
-  wait_until 30 test -e started
-fi || report_setup_error "the job did not start within 30 s"
+  wait_until $hang_timeout test -e started
+fi || report_setup_error "the job did not start within $hang_timeout s"
 
 metacomm testbed cut out b > /dev/null || report_setup_error "testbed cut failed"
-wait_until 30 grep -qsE 'site_unreachable|stalled' events && report_pass "the cut caused an event"
-report_failure "no event within 30 s of the cut; the status has" \
+wait_until $hang_timeout grep -qsE 'site_unreachable|stalled' events && report_pass "the cut caused an event"
+report_failure "no event within $hang_timeout s of the cut; the status has" \
   "$(query_status out "status['state'], [(site['name'], site['state']) for site in status['sites']]")"

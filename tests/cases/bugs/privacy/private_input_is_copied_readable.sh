@@ -10,7 +10,7 @@ run_as_owner sh -c "umask 077; cat > licence.key" <<< $marker
 { seq 100000; echo $marker; } | run_as_owner sh -c "umask 077; cat > data.txt"
 printf 'x\n1\n2\n' > owner/members.csv
 [ -z "${CONTROL:-}" ] || run_as_owner mkdir -m 700 out
-run_as_owner timeout 60 metacomm run --quiet --output out --workers 1 --table members.csv --shared-input licence.key \
+run_as_owner timeout $hang_timeout metacomm run --quiet --output out --workers 1 --table members.csv --shared-input licence.key \
   --shared-input data.txt -- echo {x} > log 2>&1 || report_setup_error "the run failed: $(tail -1 log)"
 
 paths=$(run_as_other grep -rlsF $marker ../owner | cut -c1-40)

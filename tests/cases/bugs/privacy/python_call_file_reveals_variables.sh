@@ -22,7 +22,7 @@ with open("password") as file:
     os.environ["ARCHIVE_PASSWORD"] = file.read().strip()
 print(metacomm.map(run_model, {"x": [1, 2, 3]}, output="out", workers=1).saved_count)
 PYTHON
-run_as_owner env ${CONTROL:+ARCHIVE_PASSWORD=$marker} timeout 60 python3 script.py > stdout 2> stderr
+run_as_owner env ${CONTROL:+ARCHIVE_PASSWORD=$marker} timeout $hang_timeout python3 script.py > stdout 2> stderr
 [ "$(cat stdout)" = 3 ] || report_setup_error "the script did not save 3 results: $(tail -1 stderr)"
 
 paths=$(run_as_other grep -rlsF $marker ../owner)

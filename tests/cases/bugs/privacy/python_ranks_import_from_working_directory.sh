@@ -28,7 +28,7 @@ def compute_mean(x):
 results = metacomm.map(compute_mean, {"x": [1, 2, 3]}, output="~/out", workers=1)
 print([compute_mean(x) for x in (1, 2, 3)], results["value"][:].tolist())
 PYTHON
-run_as_owner env -C /tmp ${CONTROL:+PYTHONSAFEPATH=1} timeout 60 python3 "$work_directory/owner/script.py" > stdout 2> stderr
+run_as_owner env -C /tmp ${CONTROL:+PYTHONSAFEPATH=1} timeout $hang_timeout python3 "$work_directory/owner/script.py" > stdout 2> stderr
 [ ! -e /tmp/marker-$owner_id ] ||
   report_failure "user $owner_id executed a file of user $other_id; values in the script and from the workers: $(cat stdout)"
 [ "$(cat stdout)" = "[2.0, 3.0, 4.0] [2.0, 3.0, 4.0]" ] || report_setup_error "the script failed: $(tail -1 stderr)"

@@ -16,9 +16,9 @@ def make_grid(x):
 
 metacomm.map(make_grid, {"x": list(range(101))}, output="out", workers=2)
 PYTHON
-run_as_owner timeout 80 python3 script.py > log 2>&1 || report_setup_error "the run failed: $(tail -1 log)"
+run_as_owner timeout $hang_timeout python3 script.py > log 2>&1 || report_setup_error "the run failed: $(tail -1 log)"
 [ -z "${CONTROL:-}" ] || chmod 777 owner
-run_as_other timeout 30 python3 -c '
+run_as_other timeout $hang_timeout python3 -c '
 import metacomm
 print(metacomm.open("../owner/out").summarize("value", quantiles=[50])["quantile"].max())' > stdout 2> stderr
 [ "$(cat stdout)" = 50.0 ] || report_failure "summarize fails for user $other_id: $(tail -1 stderr | sed "s,$work_directory/,,")"

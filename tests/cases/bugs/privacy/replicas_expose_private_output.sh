@@ -22,7 +22,7 @@ TOML
 chmod 700 owner
 { echo x; seq 6; } > owner/members.csv
 { seq 100000; echo $marker; } > owner/data.txt
-(umask 077; run_as_owner timeout 60 metacomm run --quiet --config sites.toml --output out --table members.csv \
+(umask 077; run_as_owner timeout $hang_timeout metacomm run --quiet --config sites.toml --output out --table members.csv \
   --shared-input data.txt -- sh -c 'sleep 1; tail -1 data.txt') > log 2>&1 || report_setup_error "the run failed: $(tail -1 log)"
 
 row_count=$(run_as_other sh -c 'metacomm export ../scratch/a-*/holders/0' 2> /dev/null | grep -c $marker)

@@ -14,7 +14,7 @@ printf '[[site]]\nname = "a"\nworkers = 1\n' > owner/sites.toml
 printf 'x\n1\n' > owner/members.csv
 run_as_owner metacomm init --config sites.toml --job $job_directory > log 2>&1 ||
   report_setup_error "metacomm init failed: $(tail -1 log)"
-run_as_owner timeout 60 metacomm run --quiet --job $job_directory --output out --table members.csv -- model/run.sh > log 2>&1
+run_as_owner timeout $hang_timeout metacomm run --quiet --job $job_directory --output out --table members.csv -- model/run.sh > log 2>&1
 exit_status=$?
 ((exit_status == 0 || exit_status == 2)) || report_setup_error "the run has exit status $exit_status: $(tail -1 log)"
 

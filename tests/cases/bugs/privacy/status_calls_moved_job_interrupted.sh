@@ -35,8 +35,8 @@ query_host_status() {
     "$python" -c "import json, sys; status = json.load(sys.stdin); print($2)" 2> /dev/null
 }
 has_host_status() { [ "$(query_host_status "$1" "bool($2)")" = True ]; }
-wait_until 30 has_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] > 0" ||
-  report_setup_error "takeover is not available after 30 s"
+wait_until $hang_timeout has_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] > 0" ||
+  report_setup_error "takeover is not available after $hang_timeout s"
 list_origin_pids() { grep -lzx HISTORY_HOST=127.0.0.1 /proc/[0-9]*/environ 2> /dev/null | cut -d/ -f3; }
 { kill -STOP $(list_origin_pids); while kill -KILL $(list_origin_pids); do sleep 0.05; done; } 2> /dev/null
 # The lost supervisor's lock counts for 20 s.

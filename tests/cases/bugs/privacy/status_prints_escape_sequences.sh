@@ -24,7 +24,7 @@ def compute_value(x):
 metacomm.map(compute_value, {"x": list(range(400))}, output="out", workers=2)
 PYTHON
 python3 script.py > log 2>&1 &
-wait_until 40 has_status out "status['quarantined_workers']" || report_setup_error "no worker was quarantined within 40 s"
+wait_until $hang_timeout has_status out "status['quarantined_workers']" || report_setup_error "no worker was quarantined within $hang_timeout s"
 metacomm status out > status.txt
 grep -q EXAMPLE-MARKER status.txt || report_setup_error "the status does not have the message"
 line_count=$(grep -c $'\x1b' status.txt)

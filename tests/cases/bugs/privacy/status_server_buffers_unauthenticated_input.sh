@@ -5,10 +5,10 @@
 source "$(dirname "$0")/../../lib/users.sh"
 
 printf 'x\n1\n' > owner/members.csv
-run_as_owner timeout 60 metacomm run --quiet --output out --workers 1 --table members.csv -- echo {x} > log 2>&1 ||
+run_as_owner timeout $hang_timeout metacomm run --quiet --output out --workers 1 --table members.csv -- echo {x} > log 2>&1 ||
   report_setup_error "the run failed: $(tail -1 log)"
 run_as_owner sh -c 'echo $$ > server.pid; exec metacomm status out --serve --port 8080' > server.log 2>&1 &
-wait_until 10 grep -q http://127.0.0.1: server.log || report_setup_error "the server printed no URL"
+wait_until $hang_timeout grep -q http://127.0.0.1: server.log || report_setup_error "the server printed no URL"
 
 run_as_other "$python" - "${CONTROL:-}" <<'PYTHON'
 import socket, sys, time
