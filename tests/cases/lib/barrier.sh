@@ -5,6 +5,13 @@ source "$(dirname "${BASH_SOURCE[0]}")/single_host.sh"
 barrier_path=/proc/$$/cwd/barrier
 release_barrier() { touch "$barrier_path"; }
 
+# hold_unit UNIT_ID [SCRIPT] makes that member of SCRIPT, or ./model.sh, first wait for release_barrier. So the job cannot end.
+hold_unit() {
+  local script=${2:-model.sh}
+  sed -i "$(grep -nvm 1 '^#' "$script" | cut -d: -f1)i \\
+until [ \$METACOMM_UNIT_ID != $1 ] || [ -e $barrier_path ]; do sleep 0.1; done" "$script"
+}
+
 # write_blocking_model LINE writes ./model.sh X, which runs LINE. For X above 10, it first waits for release_barrier.
 write_blocking_model() {
   printf '%s\n' "sleep 0.2; until [ \$1 -le 10 ] || [ -e $barrier_path ]; do sleep 0.1; done" "$1" > model.sh

@@ -3,7 +3,7 @@
 # prints its depth. The user cancels the job, and resumes it with the same command, files and variables.
 # Expected: every map belongs to its member's saved result, as in release 0.3.0.
 # CONTROL=1 sets observe = true.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir maps
 write_local_site 2 "$(is_control || format_unobserved true)"
@@ -15,8 +15,10 @@ echo \$value
 SH
 write_table 60
 arguments=(--config sites.toml --table table.csv --output-column 'depth=-,shape=scalar' --discard-stdout -- sh model.sh '{unit_id}')
+hold_unit 59
 start_job "${arguments[@]}"
 cancel_job_after 4
+release_barrier
 resume_job $hang_timeout "${arguments[@]}"
 require_success "the resume"
 export_saved_rows rows.csv

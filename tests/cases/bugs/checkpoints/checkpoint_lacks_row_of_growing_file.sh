@@ -27,7 +27,7 @@ write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit flow.txt -- sh model.sh '{x}'
 wait_until $hang_timeout test -s progress.log || report_setup_error "the member has not reached its barrier within $hang_timeout s"
-kill_worker_after_checkpoint "day $last_day"
+kill_worker_after_checkpoint 20 "day $last_day"
 release_barrier
 wait_for_job
 report_job_outcome '$4 == 40' "lack the flow of one day"

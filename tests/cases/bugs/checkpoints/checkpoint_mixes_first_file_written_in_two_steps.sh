@@ -25,7 +25,7 @@ write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit volume.rst -- sh model.sh '{x}'
 wait_until $hang_timeout test -s progress.log || report_setup_error "the member has not reached day 3 within $hang_timeout s"
-kill_worker_after_checkpoint "day 3"
+kill_worker_after_checkpoint 20 "day 3"
 release_barrier
 wait_for_job
 report_job_outcome "\$4 == 40" "were continued from day 3 with the volume of day 2"

@@ -32,7 +32,7 @@ run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*')" ]; }
 wait_until $hang_timeout grep -q waiting trace || report_setup_error "the member did not reach its third event"
 sleep 8
-has_checkpoint || report_setup_error "no checkpoint was stored"
+wait_until $hang_timeout has_checkpoint || report_setup_error "no checkpoint was stored"
 if ((!${CONTROL:-0})); then
   kill -KILL $(list_pids out "process['role'] == 'worker'")
   has_second_attempt() { (($(grep -c attempt trace) >= 2)); }

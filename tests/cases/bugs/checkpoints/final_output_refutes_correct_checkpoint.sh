@@ -24,7 +24,7 @@ write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint work --checkpoint-commit 'work/stage_*.rst' -- sh model.sh '{x}'
 wait_until $hang_timeout grep -qsx 2 progress.log || report_setup_error "the forecast has not begun within $hang_timeout s"
-kill_worker_after_checkpoint "stage 1"
+kill_worker_after_checkpoint $hang_timeout "stage 1"
 release_barrier
 wait_for_job
 require_success "the run"

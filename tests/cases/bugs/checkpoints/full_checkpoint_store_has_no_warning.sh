@@ -13,7 +13,7 @@ enum { kWordCount = 2500000 };
 static MPI_Datatype state_type;
 static int compute_result(uint64_t unit_id, const void* input, void* output, void* context) {
   mc_array state = {calloc(kWordCount, 8), kWordCount};
-  for (uint64_t* step = state.data; *step < 1000; ++*step) {
+  for (uint64_t* step = state.data; *step < 100000; ++*step) {
     usleep(100000);
     if (mc_is_checkpoint_due()) mc_save_checkpoint(&state, state_type);
   }
@@ -32,9 +32,11 @@ echo 'gateways = 1' >> sites.toml
 start_job --config sites.toml -- ./model
 wait_until $hang_timeout has_status out "status['running_count'] == 24" || report_setup_error "the units have not started"
 sleep 8
+has_warning() { has_status out "'have no checkpoint' in str(status['warnings'])"; }
+wait_until $hang_timeout has_warning || report_failure "no report says that some units have no checkpoint"
 warning_count=0
 for _ in {1..20}; do
-  has_status out "'have no checkpoint' in str(status['warnings'])" && ((++warning_count))
+  has_warning && ((++warning_count))
   sleep 0.5
 done
 stored_count=$(find out/gateways/*/checkpoints -type f -size +19M 2> /dev/null | wc -l)

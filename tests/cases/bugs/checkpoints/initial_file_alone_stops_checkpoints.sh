@@ -28,7 +28,7 @@ write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit day.rst -- sh model.sh '{x}'
 wait_until $hang_timeout grep -qsx 4 progress.log || report_setup_error "the member has not reached its barrier within $hang_timeout s"
-kill_worker_after_checkpoint "day 4"
+kill_worker_after_checkpoint $hang_timeout "day 4"
 release_barrier
 wait_for_job
 require_success "the run"

@@ -3,11 +3,11 @@
 # write the restart file. --checkpoint names both. The worker is killed on day 6.
 # Expected: the member continues after day 3 or later.
 # CONTROL=1 writes no restart file on day 0.
-source "$(dirname "$0")/../../lib/barrier.sh"
+source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
 cat > model.sh <<SCRIPT
-write_restart() { { sleep 0.6; echo \$day; } > day.tmp; mv day.tmp day.rst; }
-if [ -e day.rst ]; then day=\$(cat day.rst); else day=0; $(is_control || echo 'write_restart;') fi
+write_restart() { { sleep 0.6; echo day \$day; } > day.tmp; mv day.tmp day.rst; }
+if [ -e day.rst ]; then read word day < day.rst; else day=0; $(is_control || echo 'write_restart;') fi
 echo \$day >> $PWD/starts.log
 while [ \$day -lt 6 ]; do
   day=\$((day + 1))
@@ -23,7 +23,7 @@ write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
 wait_until $hang_timeout grep -qs 6 progress.log || report_setup_error "the member has not reached day 6 within $hang_timeout s"
-kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+kill_worker_after_checkpoint $hang_timeout "day 5"
 release_barrier
 wait_for_job
 require_success "the run"

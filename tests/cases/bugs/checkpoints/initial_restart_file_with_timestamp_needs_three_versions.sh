@@ -25,11 +25,10 @@ done
 cat flow.txt
 SCRIPT
 has_reached_barrier() { [ -e progress.log ] && (($(wc -l < progress.log) >= $1)); }
-# interrupt_attempt NUMBER kills the worker at that attempt's barrier, once a checkpoint has its day, or else 6 s later.
+# interrupt_attempt NUMBER kills the worker at that attempt's barrier, once a checkpoint has its day.
 interrupt_attempt() {
   wait_until $hang_timeout has_reached_barrier "$1" || report_setup_error "attempt $1 has not reached its barrier within $hang_timeout s"
-  wait_until 6 has_checkpoint_with "day $(tail -n 1 progress.log) "
-  kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+  kill_worker_after_checkpoint $hang_timeout "day $(tail -n 1 progress.log) "
 }
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'

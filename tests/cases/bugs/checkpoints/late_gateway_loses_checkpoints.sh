@@ -27,14 +27,17 @@ start_job() {
   sleep "$1"
   start_gateway 1
 }
+touch hold
 start_job 0
 wait_until $hang_timeout has_start_count 4 || report_setup_error "4 units did not start"
 sleep 10
+wait_until $hang_timeout has_checkpoint_count 4 || report_setup_error "some units have no checkpoint"
 metacomm cancel out > /dev/null
 kill -KILL $(jobs -pr) 2> /dev/null
 wait 2> /dev/null
 sleep 1
-(($(find out/gateways -path '*/checkpoints/*' | wc -l) >= 4)) || report_setup_error "some units have no checkpoint"
+has_checkpoint_count 4 || report_setup_error "the cancellation has removed a checkpoint"
+rm hold
 start_job $((${CONTROL:-0} ? 0 : 6))
 wait_until $hang_timeout has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"
 

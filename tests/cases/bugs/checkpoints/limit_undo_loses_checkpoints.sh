@@ -7,9 +7,10 @@ source "$library_directory/api_checkpoints.sh"
 
 compile_stepping_model
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 3\n' > sites.toml
-metacomm run --quiet --config sites.toml --output out -- ./model 2 2000 2> stderr &
+metacomm run --quiet --config sites.toml --output out -- ./model 2 100000 2> stderr &
 wait_until $hang_timeout has_start_count 2 || report_setup_error "the units did not start"
 sleep 2
+wait_until $hang_timeout has_checkpoint_count 2 || report_setup_error "a unit has no checkpoint"
 if ((!${CONTROL:-0})); then
   { metacomm limit out 1 && sleep 1 && metacomm limit out --undo; } > /dev/null || report_setup_error "limit has failed"
 fi

@@ -2,15 +2,16 @@
 # A member needs five hosts with a time limit of 6 s, and writes its restart file only on --checkpoint-signal. On the
 # third host, that write is slow once, and the host is killed at its limit first.
 # Expected: the fourth host continues from the second host's checkpoint, and the job completes.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
 cat > model.sh <<'SCRIPT'
 #!/bin/sh
 # Usage: model.sh MEMBER DIRECTORY
-host_count=$(cat state.rst 2> /dev/null || echo 0)
+host_count=0
+[ ! -e state.rst ] || read word host_count < state.rst
+trap 'if test -e "$2/is_slow"; then sleep 10; fi; echo hosts $((host_count + 1)) > state.rst; exit 0' USR1
 echo "$host_count" >> "$2/starts"
 [ "$host_count" -lt 4 ] || exit 0
-trap 'if test -e "$2/is_slow"; then sleep 10; fi; echo $((host_count + 1)) > state.rst; exit 0' USR1
 while :; do sleep 0.05; done
 SCRIPT
 chmod +x model.sh
@@ -20,16 +21,22 @@ printf '[[site]]\nname = "lab"\nworkers = 0\n' > sites.toml
 metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint state.rst \
   --checkpoint-signal USR1 -- ./model.sh '{member}' "$PWD" 2> stderr &
 wait_until $hang_timeout has_status out "status['state'] in ('running', 'stalled')" || report_setup_error "the job did not start"
-for host in 1 2 3 4 5 6 7 8; do
+is_complete() { has_status out "status['state'] == 'complete'"; }
+has_checkpoint_or_result() { has_checkpoint_with "hosts $(($(tail -n 1 starts) + 1))" || is_complete; }
+# A host with a slow start may not run the member. Only the third one that does is killed before its checkpoint is stored.
+for host in {1..20}; do
+  start_count=$(wc -l < starts)
   rm -f is_slow
-  ((host == 3 && !${CONTROL:-0})) && touch is_slow
-  timeout --foreground -s KILL 6.2 metacomm worker --job out --time-limit 6s -- $(cat out/table_program) &> /dev/null
+  ((start_count == 2 && !${CONTROL:-0})) && touch is_slow
+  metacomm worker --job out --time-limit 6s -- $(cat out/table_program) &> /dev/null &
+  host_pid=$!
+  sleep 6.2
+  [ -e is_slow ] || (($(wc -l < starts) == start_count)) || wait_until 30 has_checkpoint_or_result
+  { is_job_running $host_pid && kill -KILL $host_pid; wait $host_pid; } 2> /dev/null
   sleep 0.5
-  has_status out "status['state'] == 'complete'" && break
-  ((host > 2 || $(wc -l < starts) == host)) || report_setup_error "host $host did not run the member"
+  is_complete && break
 done
-
 summary="checkpoints from which the attempts started on $host hosts: $(paste -sd ' ' starts);"
 summary+=" $(metacomm status out | head -1)"
-has_status out "status['state'] == 'complete'" && report_pass "$summary"
+is_complete && report_pass "$summary"
 report_failure "$summary"

@@ -18,12 +18,15 @@ start_job() {
   metacomm run --quiet --config sites.toml --output out -- ./start.sh ./model 6 700 2> stderr &
   run_pid=$!
 }
+touch hold
 start_job 2
 wait_until $hang_timeout has_start_count 6 || report_setup_error "6 units did not start"
 sleep 20
+wait_until $hang_timeout has_checkpoint_count 6 || report_setup_error "some units have no checkpoint"
 metacomm cancel out > /dev/null
 wait $run_pid
-(($(find out/gateways -path '*/checkpoints/*' | wc -l) >= 6)) || report_setup_error "some units have no checkpoint"
+has_checkpoint_count 6 || report_setup_error "the cancellation has removed a checkpoint"
+rm hold
 ((${CONTROL:-0})) || touch late
 start_job 4
 wait_until $hang_timeout has_status out "status['state'] == 'complete'" || report_setup_error "the resumed job did not end"

@@ -22,11 +22,11 @@ while [ \$day -lt 12 ]; do
 done
 printf \$day
 SCRIPT
-# interrupt_after DAY TEXT kills the worker after DAY, once a checkpoint has TEXT, or else 8 s later.
+# interrupt_after DAY TEXT kills the worker once a checkpoint has DAY and TEXT, or else 8 s after it has DAY.
 interrupt_after() {
   wait_until $hang_timeout grep -qsx "$1" progress.log || report_setup_error "the member has not reached day $1 within $hang_timeout s"
-  wait_until 8 has_checkpoint_with "$2"
-  kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+  wait_until $hang_timeout has_checkpoint_with "day $1"
+  kill_worker_after_checkpoint 8 "$2"
 }
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'

@@ -3,7 +3,7 @@
 # three. The worker is killed in the last stage, 20 checkpoint intervals after the second has ended.
 # Expected: the first stage runs once.
 # CONTROL=1 names the files with one pattern.
-source "$(dirname "$0")/../../lib/barrier.sh"
+source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
 cat > model.sh <<SCRIPT
 for stage in spinup history forecast; do
@@ -22,7 +22,7 @@ write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv "${options[@]}" --checkpoint-commit '*.rst' -- sh model.sh '{x}'
 wait_until $hang_timeout grep -qs forecast progress.log || report_setup_error "the last stage has not begun within $hang_timeout s"
 sleep 6
-kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+kill_worker_after_checkpoint $hang_timeout spinup.rst
 release_barrier
 wait_for_job
 require_success "the run"

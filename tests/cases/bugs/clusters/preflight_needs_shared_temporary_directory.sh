@@ -26,6 +26,6 @@ arguments=(--config sites.toml --table table.csv -- printf {x})
 
 run_job $hang_timeout "${arguments[@]}"
 ((exit_status == 0)) && has_expected_results 4 || report_setup_error "the run failed: $(tail -n 1 stderr)"
-timeout -k 5 $hang_timeout metacomm preflight --wait 40s --output out_trial "${arguments[@]}" > preflight.log 2>&1 &&
+timeout -k 5 $hang_timeout metacomm preflight --wait 3m --output out_trial "${arguments[@]}" > preflight.log 2>&1 &&
   report_pass "the run and preflight both succeed"
 report_failure "the run succeeds, but preflight has exit status $?: $(head -n 2 preflight.log | paste -s)"

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../lib/clusters.sh"
 start_slurm
 write_slurm_sites
 write_table 4
-run_table() { exec metacomm run --quiet --config sites.toml --output out --table table.csv -- sh -c 'sleep 100; echo {x}'; }
+run_table() { exec metacomm run --quiet --config sites.toml --output out --table table.csv -- sh -c 'sleep 1000; echo {x}'; }
 run_table 2> first.log &
 wait_until $hang_timeout has_status out "status['running_count'] == 2" || report_setup_error "the members have not started"
 

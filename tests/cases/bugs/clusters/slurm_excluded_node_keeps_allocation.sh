@@ -19,5 +19,5 @@ if [ -n "${CONTROL:-}" ]; then metacomm pause out; else metacomm exclude out "$n
 sleep 3
 saved_count=$(query_status out "status['saved_count']")
 wait_until $hang_timeout has_released_job "$job_id" && report_pass "job $job_id on $node was released"
-report_failure "48 s after $node was excluded, squeue lists [$(squeue -h -o 'job %i %T on %N')]; saved_count went from" \
+report_failure "$hang_timeout s after $node was excluded, squeue lists [$(squeue -h -o 'job %i %T on %N')]; saved_count went from" \
   "$saved_count to $(query_status out "status['saved_count'], 'and the state is', status['state']")"

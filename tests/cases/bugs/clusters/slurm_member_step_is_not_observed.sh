@@ -13,12 +13,18 @@ echo "unobserved = { inputs = [\"$PWD/basin\"], side_effects = false }" >> sites
 launcher=srun
 [ -z "${CONTROL:-}" ] || launcher=
 printf '#!/bin/sh\nsleep 0.3\nprintf $(($1 * $(cat %s)))\n' "$PWD/basin/scale.txt" > model.sh
-printf '#!/bin/sh\n%s %s "$1"\n' "$launcher" "$PWD/model.sh" > member.sh
+# The last member waits for the edit. The observer ignores paths below /proc.
+cat > member.sh <<SCRIPT
+#!/bin/sh
+until [ \$1 != 30 ] || [ -e /proc/$$/cwd/is_edited ]; do sleep 0.1; done
+$launcher $PWD/model.sh \$1
+SCRIPT
 chmod +x model.sh member.sh
 timeout -k 5 $hang_timeout metacomm run --config sites.toml --output out --table table.csv -- "$PWD/member.sh" {x} 2> stderr &
 run_pid=$!
 wait_for_saved_count out 4
 echo 1000 > basin/scale.txt
+touch is_edited
 wait $run_pid
 exit_status=$?
 

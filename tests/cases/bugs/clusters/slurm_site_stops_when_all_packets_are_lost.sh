@@ -28,7 +28,9 @@ static int compute_result(uint64_t unit_id, const void* input, void* output, voi
   FILE* file = fopen(DIRECTORY "/started", "a");
   fprintf(file, "%d\n", (int)unit_id);
   fclose(file);
-  usleep(500000);
+  static int execution_count;
+  ++execution_count;
+  do usleep(500000); while (execution_count > 10 && access(BARRIER_PATH, F_OK) != 0);
   *(int*)output = 7 * (unit_id + 1);
   return 0;
 }
@@ -37,7 +39,8 @@ int main(void) {
   return mc_run_ensemble(&ensemble);
 }
 C
-compile_program model.c model "-DDIRECTORY=\"$work_directory\""
+# The barrier keeps the units for the cut. The observer ignores paths below /proc.
+compile_program model.c model "-DDIRECTORY=\"$work_directory\"" "-DBARRIER_PATH=\"/proc/$$/cwd/barrier\""
 metacomm init --config sites.toml --job job > /dev/null || report_setup_error "metacomm init failed"
 [ "$launcher" != manual ] || run_on_host 127.0.0.2 metacomm node --job "$work_directory/job" \
   --output "$output_directory" -- "$work_directory/model" > node.log 2>&1 &
@@ -51,8 +54,9 @@ if [ -z "${CONTROL:-}" ]; then
   for pid in $(list_host_pids 127.0.0.2); do
     ! tr '\0' ' ' < /proc/$pid/cmdline | grep -q ' agent --name ' || kill -KILL $pid
   done 2> /dev/null
-  sleep 40
 fi
+touch barrier
+[ -n "${CONTROL:-}" ] || sleep 40
 started_count=$(wc -l < started)
 has_started_more() { (($(wc -l < started) > started_count + 4)); }
 wait_until $hang_timeout has_started_more || report_failure "no member starts after 40 s of the cut; $started_count have started"

@@ -13,10 +13,10 @@ cat > model.sh <<'SCRIPT'
 for step in $(seq "$2"); do echo "$1" >> out.txt; sleep 0.2; done
 SCRIPT
 chmod +x model.sh
-printf '%s\n' x,steps 100,5 101,150 102,5 103,5 104,5 > table.csv
+printf '%s\n' x,steps 100,5 101,5000 102,5 103,5 104,5 > table.csv
 launcher=(srun)
 [ -z "${CONTROL:-}" ] || launcher=()
-run_job $hang_timeout --config sites.toml --table table.csv --timeout 4s --output-column values=out.txt -- \
+run_job $hang_timeout --config sites.toml --table table.csv --timeout 20s --output-column values=out.txt -- \
   "${launcher[@]}" "$PWD/model.sh" {x} {steps}
 
 metacomm export out > results.csv 2> /dev/null

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A manually started host with a gateway is suspended, and continues after the job has ended on all other hosts.
 # reissue_timeout is 1.5 s.
-# Expected: its command exits within 70 s, which is over 40 times reissue_timeout.
+# Expected: its command exits, without waiting for site_autonomy.
 # CONTROL=1 suspends a host that has only a worker.
 source "$(dirname "$0")/../../lib/hosts.sh"
 

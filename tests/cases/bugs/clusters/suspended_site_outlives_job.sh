@@ -19,5 +19,5 @@ is_control || freeze_host 127.0.0.2
 wait_for_exit $hang_timeout
 [ "$exit_status" = 0 ] || report_setup_error "the master's host has exit status $exit_status"
 is_control || restore_host 127.0.0.2
-wait_for_exit 40 "$host_pid" && report_pass "the host has exited with status $exit_status"
+wait_for_exit "$(is_control && echo $hang_timeout || echo 40)" "$host_pid" && report_pass "the host has exited with status $exit_status"
 report_failure "metacomm node still runs 40 s after the end of the job"

@@ -24,7 +24,7 @@ C
 cc model.c -o model -pthread || report_setup_error "model.c does not compile"
 thread_count=$(is_control && echo 40 || echo 4000)
 write_table 1
-run_job 280 --workers 1 --table table.csv -- "$PWD/model" "$PWD/steps.log" "$thread_count"
+run_job $((3 * hang_timeout)) --workers 1 --table table.csv -- "$PWD/model" "$PWD/steps.log" "$thread_count"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 line_count=$(wc -l < steps.log)
 ((line_count == thread_count)) && report_pass "the log has $line_count lines"

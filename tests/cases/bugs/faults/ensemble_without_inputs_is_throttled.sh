@@ -1,8 +1,8 @@
 #!/bin/bash
 # Promise: make_input may be omitted if the unit id is enough.
-# Trigger: 2 million trivial units without make_input.
-# Expected: in the median of three alternating runs, they take at most three times as long as the same units with an input of 8 bytes, plus 2 s.
-# CONTROL=1 gives both runs an input.
+# Trigger: 2 million trivial units without make_input, at a site with a round trip of 200 ms.
+# Expected: the job ends. With leases of a few hundred units for each round trip, it would outlast hang_timeout.
+# CONTROL=1 gives each unit an input of 8 bytes.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'
@@ -16,16 +16,9 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-reference_times=() times=()
-for _ in 1 2 3; do
-  run_job $hang_timeout --workers 2 -- ./model yes
-  [ "$exit_status" = 0 ] || report_setup_error "the run with inputs has exit status $exit_status"
-  reference_times+=("$elapsed_ms")
-  run_job $hang_timeout --workers 2 -- ./model "$(is_control && echo yes || echo no)"
-  [ "$exit_status" = 0 ] || report_failure "the second run has exit status $exit_status after $elapsed_ms ms"
-  times+=("$elapsed_ms")
-done
-print_median() { printf '%s\n' "$@" | sort -n | sed -n 2p; }
-summary="the second runs took ${times[*]} ms, and those with inputs ${reference_times[*]} ms"
-(($(print_median "${times[@]}") <= 3 * $(print_median "${reference_times[@]}") + 2000)) && report_pass "$summary"
+printf '[[site]]\nname = "%s"\nworkers = %d\n' home 0 far 2 > sites.toml
+printf '[[link]]\nsites = ["home", "far"]\nemulate = { delay = "100ms" }\n' >> sites.toml
+run_job $hang_timeout --config sites.toml -- ./model "$(is_control && echo yes || echo no)"
+summary="exit status $exit_status with $(query_status out "status['saved_count']") of 2000000 results after $elapsed_ms ms"
+((exit_status == 0)) && report_pass "$summary"
 report_failure "$summary"

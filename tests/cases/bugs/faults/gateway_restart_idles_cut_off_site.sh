@@ -1,6 +1,6 @@
 #!/bin/bash
 # The remote site s1 has a long queue and is cut off. Its gateways are then killed once, and restart at once.
-# Expected: the two workers of s1 start about 50 units in the next 14 s of the cut, as in release 0.3.0.
+# Expected: the two workers of s1 start further units during the cut, as in release 0.3.0.
 # CONTROL=1 leaves out the kill.
 source "$(dirname "$0")/../../lib/common.sh"
 

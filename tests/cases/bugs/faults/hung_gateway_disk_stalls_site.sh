@@ -1,7 +1,7 @@
 #!/bin/bash
 # Every sync of the gateways on a site's login host blocks, as on a file server that has stopped answering. The master
 # stays connected. A healthy node then replaces another, and needs the shared input.
-# Expected: all members are saved within 60 s; they take 8 s.
+# Expected: all members are saved while the disk hangs.
 # CONTROL=1 has no fault.
 source "$(dirname "$0")/../../lib/single_host.sh"
 

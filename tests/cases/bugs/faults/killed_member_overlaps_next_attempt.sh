@@ -3,7 +3,7 @@
 # member's processes can outlive the start of its next attempt.
 # Expected: the member runs once more, and saves 40.
 # CONTROL=1 leaves out the kill.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 step_count=40
 head -c 1M /dev/urandom > rain0.bin
@@ -17,6 +17,7 @@ echo "\$METACOMM_UNIT_ID \$METACOMM_RANK" >> $PWD/starts.log
 steps_file=$PWD/work/steps_\$METACOMM_UNIT_ID.txt
 : > \$steps_file
 for step in \$(seq \$1); do echo \$step >> \$steps_file; sleep 0.2; done
+until [ \$1 = 1 ] || [ -e $barrier_path ]; do sleep 0.1; done
 wc -l < \$steps_file
 SCRIPT
 chmod +x model.sh
@@ -30,6 +31,7 @@ sleep 1
 rank=$(awk '$1 == 1 { print $2; exit }' starts.log)
 [ -n "${CONTROL:-}" ] || kill -KILL $(list_pids out "process['role'] == 'worker' and process['rank'] == $rank") ||
   report_setup_error "worker $rank is not running"
+release_barrier
 wait $run_pid
 exit_status=$?
 

@@ -19,7 +19,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
 int main(int argument_count, char** arguments) {
   is_control = atoi(arguments[1]);
   sigaction(SIGTERM, &(struct sigaction){.sa_handler = terminate_process, .sa_flags = is_control ? 0 : SA_RESETHAND}, NULL);
-  return mc_run_ensemble(&(mc_ensemble){.unit_count = 1000, .result_type = MPI_INT, .compute_result = compute_result});
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = 100000, .result_type = MPI_INT, .compute_result = compute_result});
 }
 C
 compile_program model.c model
@@ -28,7 +28,7 @@ wait_for_saved_count out 3
 worker_pid=$(list_pids out "process['role'] == 'worker'")
 kill -TERM "$worker_pid" || report_setup_error "the job has no worker"
 expected_count=$(query_status out "status['saved_count'] + 30")
-wait_until 20 has_status out "status['saved_count'] >= $expected_count" && report_pass "the job continues"
+wait_until $hang_timeout has_status out "status['saved_count'] >= $expected_count" && report_pass "the job continues"
 cpu_time=$(ps -o time= -p "$worker_pid") || report_setup_error "the worker has ended, but the job does not continue"
 kill -KILL "$worker_pid"
-report_failure "the job has not advanced for 20 s; the terminated worker still runs, with a processor time of $cpu_time"
+report_failure "the job has not advanced for $hang_timeout s; the terminated worker still runs, with a processor time of $cpu_time"

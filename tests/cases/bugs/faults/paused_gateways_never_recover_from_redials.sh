@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise: a paused process costs time; the job goes on once the cause is gone.
 # Trigger: a job has 20 sites, and the two gateways of the master's site share one processor. They are paused for 20 s.
-# Expected: results arrive from all sites within 30 s after the pause.
+# Expected: results arrive from all sites after the pause.
 # Cause: LinkManager::HandleTick dialled every 190 ms without a back-off, and gives up after 1 s or 8 s. The
 # listener's queue holds 4,096 abandoned connections, for each of which AcceptStreams begins a TLS handshake in order
 # of arrival. Once the wait exceeds the dialers' timeout, no attempt succeeds and the queue stays full.

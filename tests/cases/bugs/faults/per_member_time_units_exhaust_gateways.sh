@@ -63,12 +63,12 @@ has_ended_or_exceeded_limit() {
   done
   ((peak_memory_kb > memory_limit_kb)) || ! is_job_running $run_pid
 }
-wait_until $((280 - SECONDS)) has_ended_or_exceeded_limit
+wait_until $((3 * hang_timeout)) has_ended_or_exceeded_limit
 summary="$(query_status out "status['saved_count']") of $member_count saved; a gateway took $((peak_memory_kb / 1000)) MB"
 if ((peak_memory_kb > memory_limit_kb)); then
   kill -KILL $gateway_pids
   report_failure "$summary"
 fi
-is_job_running $run_pid && report_setup_error "the job has not ended within 280 s: $summary"
+is_job_running $run_pid && report_setup_error "the job has not ended within $((3 * hang_timeout)) s: $summary"
 wait $run_pid || report_failure "exit status $?: $summary"
 report_pass "$summary"

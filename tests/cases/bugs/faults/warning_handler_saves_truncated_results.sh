@@ -3,7 +3,7 @@
 # worker gets SIGUSR1, as from Slurm's --signal=USR1@300. SIGNAL=INT or SIGNAL=HUP selects another signal.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 sends SIGTERM.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
@@ -13,6 +13,7 @@ static volatile sig_atomic_t is_stop_requested;
 static void request_stop(int signal_number) { is_stop_requested = 1; }
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   int* day = result;
+  while (unit_id == 59 && access(BARRIER_PATH, F_OK) != 0) usleep(20000);
   while (*day < 20 && !is_stop_requested) usleep(20000), ++*day;
   return 0;
 }
@@ -21,13 +22,14 @@ int main(void) {
   return mc_run_ensemble(&(mc_ensemble){.unit_count = 60, .result_type = MPI_INT, .compute_result = compute_result});
 }
 C
-compile_program model.c model
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 timeout -k 5 $hang_timeout metacomm run --quiet --workers 3 --output out -- ./model > stdout 2> stderr &
 run_pid=$!
 wait_for_saved_count out 3
 [ -z "${CONTROL:-}" ] || SIGNAL=TERM
 kill -s "${SIGNAL:-USR1}" "$(list_pids out "process['role'] == 'worker' and process['rank'] == 1")" ||
   report_setup_error "rank 1 does not run"
+release_barrier
 wait $run_pid
 exit_status=$?
 

@@ -4,7 +4,7 @@
 # Expected: every saved result has all 20 days.
 # CONTROL=1 sends SIGTERM.
 # shellcheck disable=SC2016 # An awk condition.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
@@ -19,6 +19,7 @@ static void* wait_for_signal(void* argument) {
 }
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   int* day = result;
+  while (unit_id == 29 && access(BARRIER_PATH, F_OK) != 0) usleep(15000);
   while (*day < 20 && !is_stop_requested) usleep(15000), ++*day;
   return 0;
 }
@@ -29,10 +30,11 @@ int main(void) {
   return mc_run_ensemble(&(mc_ensemble){.unit_count = 30, .result_type = MPI_INT, .compute_result = compute_result});
 }
 C
-compile_program model.c model -pthread
+compile_program model.c model -pthread "-DBARRIER_PATH=\"$barrier_path\""
 start_job --workers 1 -- ./model
 wait_for_saved_count out 2
 kill -s "$(is_control && echo TERM || echo USR1)" "$(list_pids out "process['role'] == 'worker'")" ||
   report_setup_error "the worker does not run"
+release_barrier
 wait_for_job
 report_job_outcome '$3 == 20' "have fewer than 20 days"

@@ -3,7 +3,7 @@
 # repeats the command without `retry`, --recompute or --accept-changes.
 # Expected: `handle_result` never gets two values for one unit, and no scaled value is saved with status 0.
 # CONTROL=1 does not change the variable.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
@@ -11,7 +11,7 @@ cat > model.c <<'C'
 #include <stdlib.h>
 #include <unistd.h>
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
-  usleep(500000);
+  do usleep(500000); while (unit_id == 59 && access(BARRIER_PATH, F_OK) != 0);
   *(double*)result = atof(getenv("RAIN_SCALE")) * (unit_id + 1);
   return 0;
 }
@@ -25,11 +25,12 @@ int main(void) {
       .unit_count = 60, .result_type = MPI_DOUBLE, .compute_result = compute_result, .handle_result = handle_result});
 }
 C
-compile_program model.c model
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 write_local_site 4 'live_variables = ["RAIN_SCALE"]'
 export RAIN_SCALE=1.5
 start_job --config sites.toml -- ./model
 cancel_job_after 4
+release_barrier
 RAIN_SCALE=$(is_control && echo 1.5 || echo 2.5) resume_job $hang_timeout --config sites.toml -- ./model
 resume_job $hang_timeout --config sites.toml -- ./model
 replaced_count=$(sort -u handled.csv | cut -d, -f1 | uniq -d | wc -l)

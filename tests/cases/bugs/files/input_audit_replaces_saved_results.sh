@@ -3,7 +3,7 @@
 # input, and repeats the command without `retry`, --recompute or --accept-changes.
 # Expected: `handle_result` never gets two results for one unit.
 # CONTROL=1 does not change the input.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
@@ -20,7 +20,7 @@ static int make_input(uint64_t unit_id, void* input, void* context) {
   return 0;
 }
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
-  usleep(100000);
+  do usleep(100000); while (unit_id == 599 && access(BARRIER_PATH, F_OK) != 0);
   return getrandom(result, 4, 0) != 4;
 }
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {
@@ -36,13 +36,14 @@ int main(int argc, char** argv) {
       .make_input = make_input, .compute_result = compute_result, .handle_result = handle_result});
 }
 C
-compile_program model.c model
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 segment_id=$(ipcmk --shmem 4 --mode 0600 | grep -o '[0-9]*$') || report_setup_error "ipcmk failed"
 release_resources() { ipcrm --shmem-id "$segment_id"; }
 ./model "$segment_id" -1
 command=(--workers 4 -- ./model "$segment_id")
 start_job "${command[@]}"
 cancel_job_after 300
+release_barrier
 # The audit has a random order, and may find the unit before the first lease.
 for changed_unit_id in 100 150 200 250; do
   is_control || ./model "$segment_id" $changed_unit_id

@@ -15,7 +15,7 @@ public class Model {
 }
 JAVA
 javac Model.java || report_setup_error "Model.java does not compile; install default-jdk-headless"
-java -cp . Model 0 110000 &
+java -cp . Model 0 1000000 &
 counter_path=/tmp/hsperfdata_$(id -un)/$!
 wait_until $hang_timeout test -s "$counter_path" || report_setup_error "$counter_path does not exist"
 [ "$(stat -f -c %T /tmp)" != tmpfs ] || report_setup_error "/tmp is a tmpfs, which has no writeback"

@@ -3,15 +3,17 @@
 # the file, as the message says, and repeats the command.
 # Expected: the last resume has status 0, and every result is that of the original files.
 # CONTROL=1 does not resume with the added file.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir inflows
 echo 10 > inflows/north.txt
 printf '%s\n' 'sleep 0.2; cat inflows/*.txt | awk -v x="$1" "{ sum += \$1 } END { printf \"%d\", sum * x }"' > model.sh
 write_table 60
 command=(--workers 2 --table table.csv --shared-input inflows -- sh model.sh {x})
+hold_unit 59
 start_job "${command[@]}"
 cancel_job_after 4
+release_barrier
 echo 5 > inflows/south.txt
 if ! is_control; then
   resume_job $hang_timeout "${command[@]}"

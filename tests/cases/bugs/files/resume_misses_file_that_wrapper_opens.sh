@@ -3,14 +3,14 @@
 # Every setting has its default. Release 0.2.0 refuses this resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 passes the file's name to the model.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
 #include <stdio.h>
 #include <unistd.h>
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* scale) {
-  usleep(200000);
+  do usleep(200000); while (unit_id == 59 && access(BARRIER_PATH, F_OK) != 0);
   *(double*)result = *(double*)scale * (unit_id + 1);
   return 0;
 }
@@ -21,12 +21,13 @@ int main(int argc, char** argv) {
       &(mc_ensemble){.unit_count = 60, .result_type = MPI_DOUBLE, .compute_result = compute_result, .context = &scale});
 }
 C
-compile_program model.c model
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 printf '#!/bin/sh\nexec ./model %s scale.txt\n' "$(is_control || echo '<')" > wrapper
 chmod +x wrapper
 echo 10 > scale.txt
 start_job --workers 2 -- ./wrapper
 cancel_job_after 4
+release_barrier
 echo 20 > scale.txt
 resume_job $hang_timeout --workers 2 -- ./wrapper
 report_job_outcome '$3 == 10 * ($1 + 1)' "come from the edited scale.txt"

@@ -6,8 +6,8 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 
 run_sql() { python3 -c 'import sqlite3, sys; sqlite3.connect("basin.db", timeout=20).executescript(sys.argv[1])' "$1"; }
 run_sql "$(is_control || echo 'pragma journal_mode = wal;') create table settings(scale); insert into settings values(10);"
-cat > basin.py <<'PYTHON'
-import functools, sqlite3, time
+cat > basin.py <<PYTHON
+import functools, os, sqlite3, time
 
 @functools.cache
 def open_database():
@@ -15,6 +15,9 @@ def open_database():
 
 def simulate(x):
     time.sleep(0.2)
+    # The observer ignores paths below /proc.
+    while x == 80 and not os.path.exists("/proc/$$/cwd/is_edited"):
+        time.sleep(0.1)
     return x * open_database().execute("select scale from settings").fetchall()[0][0]
 PYTHON
 cat > script.py <<'PYTHON'
@@ -25,5 +28,6 @@ print(sorted({int(value) // (index + 1) for index, value in enumerate(values)}))
 PYTHON
 (wait_until $hang_timeout has_status out "status['saved_count'] >= 20" && run_sql 'update settings set scale = 20;' && touch is_edited) &
 run_script
+wait $!
 [ -e is_edited ] || report_setup_error "the database was not edited"
 report_script_outcome "[10]" "the scales of the saved results"

@@ -32,7 +32,7 @@ run_on_host() { "$work_directory/enter_host" "$@"; }
 run_on_host 127.0.0.1 metacomm run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
   --table "$work_directory/members.csv" -- sh -c 'sleep 0.3; echo {x}' > run.log 2>&1 &
 is_takeover_available() { run_on_host 127.0.0.1 metacomm status "$output_directory" > status.txt 2>&1; grep -q 'takeover is available' status.txt; }
-wait_until 30 is_takeover_available
+wait_until $hang_timeout is_takeover_available
 sleep 2
 is_takeover_available
 if grep -q metacomm-holders status.txt run.log; then report_pass "the job warns of the directory"; fi

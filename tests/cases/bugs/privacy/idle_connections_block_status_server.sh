@@ -19,7 +19,7 @@ for _ in range(int(sys.argv[1])):
     connections.append(socket.create_connection(("127.0.0.1", 8080)))
     time.sleep(0.01)
 print("connected")
-time.sleep(60)' $idle_count > client.log 2>&1 &
+time.sleep(1000)' $idle_count > client.log 2>&1 &
 wait_until $hang_timeout grep -q connected client.log || report_setup_error "the idle connections were not opened"
 
 elapsed_seconds=$(run_as_owner "$python" -c '

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An MPI job on two sites has a `notify` command and a reissue_timeout of 3 s. Site b is cut off for 30 s, so every rank
+# An MPI job on two sites has a `notify` command and a reissue_timeout of 3 s. Site b is cut off, so every rank
 # waits in MPI_Barrier.
 # Expected: the event site_unreachable or stalled.
 # CONTROL=1 runs a table in place of the MPI program.

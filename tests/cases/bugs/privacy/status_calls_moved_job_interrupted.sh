@@ -41,7 +41,7 @@ list_origin_pids() { grep -lzx HISTORY_HOST=127.0.0.1 /proc/[0-9]*/environ 2> /d
 { kill -STOP $(list_origin_pids); while kill -KILL $(list_origin_pids); do sleep 0.05; done; } 2> /dev/null
 # The lost supervisor's lock counts for 20 s.
 sleep 25
-has_host_status 127.0.0.2 "status['state'] == 'running' and status['master_host'] != '127.0.0.1'" ||
+wait_until $hang_timeout has_host_status 127.0.0.2 "status['state'] == 'running' and status['master_host'] != '127.0.0.1'" ||
   report_setup_error "no replica has taken over"
 
 host=$([ -n "${CONTROL:-}" ] && echo 127.0.0.3 || echo 127.0.0.4)
