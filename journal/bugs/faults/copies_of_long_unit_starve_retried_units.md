@@ -24,3 +24,9 @@ copies and queues them last.
 ## Cost
 
 The stopped copy's work.
+
+## A retry after the copy is overdue
+
+The case failed in 19 of 24 runs with a stalling disk, which delayed the retry by some seconds. Once both executions were overdue, the
+master forecast no free worker, and 80% of a share of one unit is none. So it never leased the unit, and the dispatcher saw no queue.
+A site that holds a copied unit now gets one unit of its share in any case. The case waits 10 s before the retry.

@@ -77,6 +77,7 @@ struct LeasePlanner::Candidate {
   uint64_t needed_count = 0;  // With fewer unstarted units, it could be idle before the next lease arrives.
   uint64_t lease_limit = 0, transfer_limit = 0;  // The latter ignores its storage.
   uint64_t share = 0;
+  bool has_copied_unit = false;
   SitePlan plan;
 
   uint64_t GetShare(double finish_seconds) const {
@@ -87,7 +88,9 @@ struct LeasePlanner::Candidate {
   std::pair<uint64_t, bool> CountMissing(Duration autonomy, bool is_only_site) const {
     const bool holds_whole_share = is_only_site && site->is_remote;
     const double advance_share = holds_whole_share ? 1 : kAdvanceShare;
-    const uint64_t required_count = std::min(share, needed_count);
+    // A site stops a copy only for a unit in its queue, so it needs one even if all executions are overdue.
+    const uint64_t required_count =
+        std::min(share, std::max<uint64_t>(needed_count, has_copied_unit ? 1 : 0));
     // The site holds enough for `autonomy` even just before a step.
     const uint64_t advance_count = std::min(static_cast<uint64_t>(advance_share * static_cast<double>(share)),
                                             forecast.CountNeededFor(autonomy + autonomy * 2 / kStepCount));
@@ -216,6 +219,10 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
     candidate.needed_count = std::max<uint64_t>(
         candidate.forecast.CountNeededFor(timings_.GetResponseTime(site.load.round_trip_time)),
         site.load.idle_count);
+    candidate.has_copied_unit =
+        candidate.needed_count == 0 && std::ranges::any_of(copy_groups_, [&](const CopyGroup& group) {
+          return !group.units.Intersect(site.leases.units()).empty();
+        });
   }
   std::ranges::stable_sort(
       candidates, {}, [](const Candidate& candidate) { return candidate.forecast.GetFirstSaveSeconds(); });

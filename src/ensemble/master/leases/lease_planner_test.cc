@@ -49,6 +49,32 @@ TEST(LeasePlannerTest, SecondIdleSiteGetsNoCopyWhileTheFirstHasUnstartedUnits) {
   }
 }
 
+TEST(LeasePlannerTest, LastUnitIsLeasedToASiteWhoseWorkersRunAnOverdueUnitAndItsCopy) {
+  const SchedulerTimings timings;
+  const TimePoint now = TimePoint() + 1h;
+  std::vector<SiteRecord> sites(1, SiteRecord(timings));
+  SiteRecord& site = sites[0];
+  site.session = SessionId{};
+  site.contact = SiteContact::kConnected;
+  site.contact_time = now;
+  site.load = {.worker_count = 2, .usable_count = 2, .running_count = 1};
+  site.load.idle_count = 1;
+  site.load.input_capacity = 1 << 30;
+  site.executions[0] = {RangeSet::Of(19), "host", now - 1min};
+  site.leases.SetState(RangeSet::Of(19), LeaseState::kStarted);
+  DurationPredictor predictor(sites.size());
+  LeasePlanner planner(sites, predictor, timings, false);
+  planner.RecordInputs(20, 160, 100us);
+  planner.RecordExecutions(0, 19, 2s);
+  ASSERT_EQ(planner.PlanLeases({}, {}, 1h, now)[0].leased_units, RangeSet::Of(19));
+
+  site.executions[1] = {RangeSet::Of(19), "host", now};
+  site.load.running_count = 2;
+  site.load.idle_count = 0;
+  site.contact_time = now + 1min;
+  EXPECT_EQ(planner.PlanLeases(RangeSet::Of(3), {}, 1h, now + 1min)[0].leased_units, RangeSet::Of(3));
+}
+
 TEST(LeasePlannerTest, BrieflySilentSiteIsNotCopiedWhileAnotherHasAQueue) {
   for (const bool has_queue : {false, true}) {
     const SchedulerTimings timings;

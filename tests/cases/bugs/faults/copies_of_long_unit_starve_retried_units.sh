@@ -12,6 +12,7 @@ timeout -k 5 600 metacomm run --quiet --output out --workers $(is_control && ech
 wait_for_saved_count out 19
 has_copy() { (($(wc -l < executions) >= 2)); }
 wait_until 40 has_copy
+sleep 10  # The copy is then overdue too.
 metacomm retry out --units 3 > retry.log 2>&1 || report_setup_error "metacomm retry failed: $(tail -n 1 retry.log)"
 sleep 3
 wait_until $hang_timeout has_status out "status['saved_count'] >= 19" && report_pass "the retried member was saved"
