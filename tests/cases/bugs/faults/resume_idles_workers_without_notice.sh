@@ -28,6 +28,8 @@ saved_count=$(query_status out "status['saved_count']")
 release_barrier
 start_job --workers 2 -- ./model
 wait_until $hang_timeout has_status out "status['state'] == 'running'" || report_setup_error "the resume has not started"
-wait_until $hang_timeout has_status out "status['saved_count'] > $saved_count + 100 or status['message'] or status['warnings']" &&
+# The message of the state `stalled` does not count: it comes only after a minute, and does not name the audit.
+wait_until $hang_timeout has_status out "status['saved_count'] > $saved_count + 100 or \
+  status['state'] == 'running' and (status['message'] or status['warnings'])" &&
   report_pass "the resume of $saved_count units has progress or a notice"
 report_failure "the resume of $saved_count units has saved under 100 more in $hang_timeout s, without a message"
