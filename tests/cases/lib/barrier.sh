@@ -12,6 +12,11 @@ hold_unit() {
 until [ \$METACOMM_UNIT_ID != $1 ] || [ -e $barrier_path ]; do sleep 0.1; done" "$script"
 }
 
+# format_site_wait SITE prints a line by which members wait until SITE has begun one, so that a slow start leaves it some.
+format_site_wait() {
+  echo "[ \$METACOMM_SITE != $1 ] || touch $barrier_path.$1; until [ -e $barrier_path.$1 ]; do sleep 0.1; done"
+}
+
 # write_blocking_model LINE writes ./model.sh X, which runs LINE. For X above 10, it first waits for release_barrier.
 write_blocking_model() {
   printf '%s\n' "sleep 0.2; until [ \$1 -le 10 ] || [ -e $barrier_path ]; do sleep 0.1; done" "$1" > model.sh

@@ -3,14 +3,14 @@
 # outdated data file, which changes that number tenfold.
 # Expected: status 2 and the site's name, as in release 0.3.0.
 # CONTROL=1 names the column `sse`.
-source "$(dirname "$0")/../../lib/single_host.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 field_name=${FIELD_NAME:-rss}
 ! is_control || field_name=sse
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
 declare_paths site_files scale.txt
-echo 'sleep 0.2; echo $(($(cat "$1") * $2)).5 > objective.txt' | tee model.sh > away_project/model.sh
+{ format_site_wait away; echo 'sleep 0.2; echo $(($(cat "$1") * $2)).5 > objective.txt'; } | tee model.sh > away_project/model.sh
 echo 10 > scale.txt
 echo 1 > away_project/scale.txt
 write_table 60

@@ -8,6 +8,9 @@ source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 mkdir reports
 cat > member.sh <<SH
 #!/bin/sh
+# A slow start must leave site b some members. The observer ignores paths below /proc.
+touch /proc/$$/cwd/has_begun.\$METACOMM_SITE
+until [ -e /proc/$$/cwd/has_begun.b ]; do sleep 0.1; done
 is_repeated=\$(test -e $PWD/reports/\$1 && echo 1 || echo 0)
 echo begin > $PWD/reports/\$1
 if [ \$METACOMM_SITE = a ] && $([ -n "${CONTROL:-}" ] && echo "[ \$1 -gt 10 ]" || echo "[ \$is_repeated = 1 ]") &&

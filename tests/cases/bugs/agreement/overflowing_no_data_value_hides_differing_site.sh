@@ -4,17 +4,21 @@
 # all of its depths differ, and it has fewer dry cells.
 # Expected: every saved result has the rainfall of the master's site, or the job has a nonzero exit status.
 # CONTROL=1 marks dry cells with -9999.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
 #include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 enum { kCellCount = 16 };
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   const double rainfall = atof(getenv("RAINFALL")), no_data_value = atof(((char**)context)[1]);
   for (int cell = 0; cell < kCellCount; ++cell) ((double*)result)[cell] = rainfall > cell ? rainfall - cell : no_data_value;
-  usleep(50000);
+  /* A slow start must leave site away some units. */
+  if (strcmp(getenv("METACOMM_SITE"), "away") == 0) mkdir(BARRIER_PATH, 0700);
+  do usleep(50000); while (access(BARRIER_PATH, F_OK) != 0);
   return 0;
 }
 int main(int argc, char** argv) {
@@ -24,7 +28,7 @@ int main(int argc, char** argv) {
   return mc_run_ensemble(&ensemble);
 }
 C
-compile_program model.c model
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 printf '[[site]]\nname = "%s"\nworkers = 2\ncommand_prefix = ["env", "RAINFALL=%s"]\n' home 4.5 away 9.5 > sites.toml
 sed -i '1i live_variables = ["RAINFALL"]' sites.toml
 no_data_value=$([ -n "${CONTROL:-}" ] && echo -9999 || echo -1.7976931348623157e308)

@@ -13,6 +13,8 @@ cat > model.sh <<'MODEL'
 sleep 0.3
 if [ "$OMP_NUM_THREADS" = 1 ]; then echo "$1 ${1}0 ${1}00"; else echo "${1}00 $1 ${1}0"; fi > flow.txt
 MODEL
+# A slow start must leave site campus some members. The observer ignores paths below /proc.
+sed -i "1a touch /proc/$$/cwd/has_begun.\$METACOMM_SITE; until [ -e /proc/$$/cwd/has_begun.campus ]; do sleep 0.1; done" model.sh
 chmod +x model.sh
 { echo rain; seq 19; } > table.csv
 printf '[[site]]\nname = "%s"\nworkers = 1\ncores_per_worker = %d\n' lab 1 campus 2 > sites.toml

@@ -9,6 +9,10 @@ write_three_sites 2 2 2
 metacomm run --quiet --config sites.toml --output out -- ./model 3000 1 500 2> stderr &
 wait_until $hang_timeout has_status out "status['sites'][1]['queued_count'] >= 100" || report_setup_error "s1 has no queue"
 sleep 6 # Inputs are spooled after 2 to 4 s.
+has_stored_queue() { [ -e "$1/steering" ] && (($(find "$1/inputs" -type f 2> /dev/null | wc -l) >= 10)); }
+for directory in out/gateways/s1-{0,1}; do
+  wait_until $hang_timeout has_stored_queue $directory || report_setup_error "$directory has no stored inputs"
+done
 read -ra gateway_pids <<< "$(list_pids out "process['role'] == 'gateway' and process['site'] == 's1'")"
 metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
 ((${CONTROL:-0})) || kill -KILL "${gateway_pids[@]}" || report_setup_error "s1 has no gateways"
