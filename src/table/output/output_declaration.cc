@@ -22,8 +22,8 @@ std::vector<std::string_view> ListKeys(OutputKind kind) {
   if (kind == OutputKind::kArray)
     return {"format",      "variable", "type",    "shape",  "units",   "missing",    "precision",
             "coordinates", "crs",      "records", "offset", "trailer", "row_header", "store"};
-  return {"column", "type",      "shape",   "units",  "missing", "precision", "skip",
-          "footer", "delimiter", "decimal", "widths", "ragged",  "comment",   "store"};
+  return {"column",    "type",    "shape",  "units",  "missing", "precision",    "skip", "footer",
+          "delimiter", "decimal", "widths", "ragged", "comment", "missing_text", "store"};
 }
 
 // Splits at commas, except after a backslash, or in double quotes that enclose a whole part or its value.
@@ -187,6 +187,8 @@ class DeclarationParser {
     if (!output.missing_value.empty() && !ParseElement(format, output.missing_value))
       ThrowInvalidArgument(
           fmt::format("missing={} is not a number of the output's type", output.missing_value));
+    if (!output.missing_texts.empty() && output.missing_value.empty())
+      ThrowInvalidArgument("missing_text needs the value to save; add missing=nan or missing=VALUE");
     if (output.store != StorePolicy::kMaster && !output.has_variable_length && output.shape.empty())
       ThrowInvalidArgument("a scalar is always saved at the master; remove store=");
     if (output.precision > 0 && !CanHavePrecision(format))
@@ -197,6 +199,9 @@ class DeclarationParser {
     if (key == "column") declaration_.column = value;
     if (key == "column" && ParseNumber<int64_t>(value)) ParseCount(value, 1);
     if (key == "comment") declaration_.comment_prefix = value;
+    if (key == "missing_text") {
+      for (const std::string_view text : SplitText(value, ':')) declaration_.missing_texts.emplace_back(text);
+    }
     if (key == "ragged")
       declaration_.allows_ragged_rows = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
     if (key == "decimal")

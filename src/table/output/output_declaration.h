@@ -47,7 +47,8 @@ struct OutputDeclaration {
   std::optional<char> delimiter, decimal_mark;
   std::vector<uint64_t> field_widths;  // They repeat to the end of each line.
   bool allows_ragged_rows = false;
-  std::string comment_prefix;  // Starts a comment, as "#" does.
+  std::string comment_prefix;              // Starts a comment, as "#" does.
+  std::vector<std::string> missing_texts;  // Cells that are saved as `missing_value`.
 
   static constexpr std::string_view kStandardOutputFile = "-";
 

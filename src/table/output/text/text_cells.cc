@@ -9,6 +9,7 @@
 #include "table/input/number_text.h"
 #include "table/input/parser/summary_rows.h"
 #include "table/input/text.h"
+#include "table/output/text/overflow_rows.h"
 #include "table/output/typed_array.h"
 #include "wire/result_batch.h"
 
@@ -31,7 +32,7 @@ bool MayStartWithOverflow(const RecordReader& reader, char delimiter, std::strin
     return NormalizeNumber(cell, '.', buffer) || NormalizeNumber(cell, ',', buffer);
   };
   if (delimiter != kWhitespaceDelimiter) return std::ranges::any_of(cells, is_number);
-  // After a space, it is a heading such as "### 2020".
+  // After a space, it may be a heading such as "### Block 2"; CheckOverflowRows decides.
   return reader.line().find("#\t") != kNotFound && is_number(cells[1]);
 }
 
@@ -270,7 +271,8 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
     CheckSpacedFields(declaration, *layout, matches[0], text);
   size_t cell_count = layout->column_names.size();
   while (layout->column_names[cell_count - 1].empty()) --cell_count;
-  return {layout->delimiter, layout->format_line.value_or(layout->header_line), matches[0], cell_count};
+  return {layout->delimiter, layout->format_line.value_or(layout->header_line), matches[0], cell_count,
+          layout->format_line.has_value()};
 }
 
 }  // namespace
@@ -291,16 +293,19 @@ std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, st
 std::optional<char> FindDecimalMark(const OutputDeclaration& declaration, const TextLayout& layout,
                                     std::string_view text) {
   if (declaration.decimal_mark) return declaration.decimal_mark;
-  if (text.find(layout.delimiter == ',' ? '"' : ',') == kNotFound) return '.';
+  if (layout.is_rdb || text.find(layout.delimiter == ',' ? '"' : ',') == kNotFound) return '.';
   DecimalEvidence all_cells, saved_cells;
   std::string buffer;
+  bool has_saved_mark = !layout.column_index;
   for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
     for (size_t index = 0; index < reader.cells().size(); ++index) {
       all_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
-      if (index == layout.column_index)
-        saved_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
+      if (index != layout.column_index) continue;
+      saved_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
+      has_saved_mark |= reader.cells()[index].find_first_of(".,") != kNotFound;
     }
   }
+  if (!has_saved_mark) return '.';
   // Other columns may have labels or lists. They make a mark a thousands separator only if the delimiter
   // agrees.
   const bool is_settled = !saved_cells.point_example.empty() || !saved_cells.comma_example.empty();
@@ -325,12 +330,8 @@ CellReader::CellReader(const OutputDeclaration& declaration, const TextLayout& l
 bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line) continue;
-    if (const std::optional<std::string_view> overflow = FindLeadingOverflow()) {
-      throw InvalidOutput(
-          fmt::format("has {} on line {}, which may be a value that is too wide; if that line is a comment, "
-                      "declare comment={}, or omit it with skip or footer",
-                      QuoteText(*overflow), line_number(), *overflow));
-    }
+    if (const std::optional<std::string_view> overflow = FindLeadingOverflow())
+      ThrowOverflowError(*overflow, line_number());
     if (IsComment(records_)) continue;
     cells_.clear();
     has_unverified_exponent_ = false;

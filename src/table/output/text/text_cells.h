@@ -14,6 +14,7 @@ struct TextLayout {
   size_t header_line = 0;  // The last line above the rows.
   std::optional<size_t> column_index;
   size_t header_cell_count = 0;  // Without trailing empty cells. Zero unless the column is named.
+  bool is_rdb = false;           // That format of the USGS has decimal points.
 };
 
 // Returns the layouts that `text` may have: one, or two if tabs may also be ordinary whitespace.

@@ -1,6 +1,7 @@
 #include "table/output/text/text_reader.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +13,7 @@
 #include "table/input/parser/summary_rows.h"
 #include "table/input/text.h"
 #include "table/output/text/final_number.h"
+#include "table/output/text/overflow_rows.h"
 #include "table/output/text/plain_numbers.h"
 #include "table/output/text/text_cells.h"
 
@@ -133,6 +135,7 @@ class TextReading {
 
   TypedArray ReadArray() && {
     layout_.column_index ? ReadColumn() : ReadAllCells();
+    CheckOverflowRows(declaration_, layout_, text_);
     array_.shape = {array_.GetElementCount()};
     array_.has_variable_length = true;
     return std::move(array_);
@@ -329,6 +332,28 @@ class TextReading {
     return buffer_.assign(cell).insert(size - 4, 1, 'E');
   }
 
+  // Returns an empty string unless `cell` starts with a letter, or is in an RDB file's header.
+  std::string DescribeWordRemedy(std::string_view cell) const {
+    const bool is_word = ClassifyLabel(cell) == LabelKind::kWord;
+    std::string remedy;
+    if (array_.elements.size() == 0 && layout_.header_cell_count == 0) {
+      const size_t line_number = reader_.line_number() - declaration_.header_size;
+      const std::optional<TableLayout> header = DetectLayout(text_, {}, layout_.delimiter, line_number);
+      const std::optional<size_t> format_line = header ? header->format_line : std::nullopt;
+      if (is_word || format_line) {
+        remedy = fmt::format("; if that line is a header, declare skip={}",
+                             declaration_.header_size + format_line.value_or(line_number));
+      }
+    }
+    if (!is_word || cell.find(':') != kNotFound) return remedy;
+    std::vector<std::string> texts = declaration_.missing_texts;
+    texts.emplace_back(cell);
+    const char* missing_setting = array_.format.is_float() ? "missing=nan," : "missing=VALUE,";
+    return fmt::format("{}; if it marks a missing value, declare {}missing_text={}", remedy,
+                       array_.missing_value.empty() ? missing_setting : "",
+                       QuoteSettingValue(fmt::to_string(fmt::join(texts, ":"))));
+  }
+
   template <typename Number>
   void AppendNumber(std::string_view cell) {
     std::string_view number = cell;
@@ -343,12 +368,15 @@ class TextReading {
                    ", which a double cannot hold; declare type=int64 or type=long_double, or type=double to "
                    "round it");
     }
-    if (!value && (cell.empty() || cell == "NA")) {
+    if (!value &&
+        (cell.empty() || cell == "NA" || std::ranges::count(declaration_.missing_texts, cell) > 0)) {
       if (array_.missing_value.empty())
         RefuseCell(cell, "; declare missing=nan or missing=VALUE to save an empty cell as a missing value");
       return array_.AppendElements(AsText(array_.missing_value));
     }
-    if (!value) RefuseCell(cell, fmt::format("; expected a number of type {}", GetCTypeName(array_.c_type)));
+    if (!value)
+      RefuseCell(cell, fmt::format("; expected a number of type {}{}", GetCTypeName(array_.c_type),
+                                   DescribeWordRemedy(cell)));
     array_.AppendNumber(*value);
   }
 

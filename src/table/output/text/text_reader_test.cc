@@ -292,7 +292,7 @@ TEST(TextReaderTest, AlignmentMustHoldInEveryRow) {
 
 TEST(TextReaderTest, RefusesLineThatMayStartWithAnOverflow) {
   ExpectValues({{",column=2", "##,7154500\n1,1.5\n", "1.5"},
-                {",column=2", "1 1.5\n### 2020\n####\n2 2.5\n", "1.5 2.5"},
+                {",column=2,comment=###", "1 1.5\n### 2020\n####\n2 2.5\n", "1.5 2.5"},
                 {",column=Q", "V,Q\n1,1.5\n###,notes\n#,7\n", "1.5"},
                 {",column=2,skip=1", "###,7154500\n1,1.5\n", "1.5"},
                 {",column=2", "1 1.5\n##\tafter 12 steps\n", "1.5"}});
@@ -301,6 +301,53 @@ TEST(TextReaderTest, RefusesLineThatMayStartWithAnOverflow) {
                   {",column=Q", "   V ,    Q\n   1 ,  1.5\n#### , 90.5\n", "on line 3, which may be a value"},
                   {",column=Q", "V,Q\n99,1.5\n##,90.5\n", "'##' on line 3"},
                   {",column=2,ragged=yes", "###,7154500\n1,1.5\n", "omit it with skip"}});
+}
+
+TEST(TextReaderTest, RefusesCommentThatHasTheFormOfARow) {
+  ExpectProblems({{",column=Q", "Q\n1.0\n####\n3.0\n", "'####' on line 3, which may be a value"},
+                  {",column=Q", "Q\n####\n3.0\n", "declare comment=####"},
+                  {",column=Q", "Q\n####\n", "'####' on line 2"},
+                  {",column=Q", "Q\r\n10\r\n##\r\n", "'##' on line 3"},
+                  {",column=1", "#### 3.0\n1.0 2.0\n", "'####' on line 1"},
+                  {",column=2", "1 1.5\n### 2020\n2 2.5\n", "'###' on line 2"},
+                  {",column=3", "1 Elk 1.5\n#### Fox 2.5\n", "'####' on line 2"},
+                  {",column=2", "1 1.5 ok\n#### 2.5 high\n", "'####' on line 2"},
+                  {",column=2", "1,1.5\n####,####\n", "'####' on line 2"},
+                  {",column=2,missing=nan", "1,1.5\n####,\n", "'####' on line 2"},
+                  {",column=2", "   1.0   2.0\n######1234.5\n", "'######' on line 2"},
+                  {",column=2", "   1.0   2.0\n############\n", "'############' on line 2"},
+                  {",skip=1", "x\n1.0\n####\n# gate opens\n####\n2.0\n", "'####' on line 3"},
+                  {"", "1.0 2.0 3.0\n####\n", "'####' on line 2"},
+                  {",ragged=yes", "1.0\n#### 2.0 3.0\n4.0\n", "'####' on line 2"}});
+}
+
+TEST(TextReaderTest, OmitsCommentThatCannotBeARow) {
+  ExpectValues({{",column=Q", "Q\n1.5\n#\n# 7\n## dry year\n3.5\n", "1.5 3.5"},
+                {",column=Q", "####\nQ\n1.5\n", "1.5"},
+                {",column=Q", "######\n# Q\n######\n1.5\n", "1.5"},
+                {"", "######\n# Model 1\n######\n1.5\n", "1.5"},
+                {",column=1", "### t Q\n1 1.5\n### t Q\n2 2.5\n", "1 2"},
+                {",column=2", "1 1.5\n########\n2 2.5\n########\n", "1.5 2.5"},
+                {",column=3", "1 1 1.5\n### Block 2\n### 2020\n2 1 2.5\n", "1.5 2.5"},
+                {",column=2", "Elk 1.5\n### 2020\nElk 2.5\n", "1.5 2.5"},
+                {"", "1 2\n########\n3 4\n", "1 2 3 4"},
+                {",shape=2", "1.5\n####\n3.5\n", "1.5 3.5"},
+                {",comment=###", "1.5\n####\n3.5\n", "1.5 3.5"}});
+}
+
+TEST(TextReaderTest, ReadsRdbFileWithCodesAndWords) {
+  const std::string_view text =
+      "# USGS\nagency_cd\tpeak_va\tpeak_cd\tgage_ht\tflow\n5s\t8s\t33s\t8s\t14n\n"
+      "USGS\t460000\t2,7\t2.125\t1230\nUSGS\t484000\t\t1.250\tIce\nUSGS\t980\t5\t3\t99.5\n";
+  ExpectValues({{",column=peak_va", text, "460000 484000 980"},
+                {",column=2,skip=3", text, "460000 484000 980"},
+                {",column=gage_ht", text, "2.125 1.25 3"},
+                {",column=flow,missing=nan,missing_text=Eqp:Ice", text, "1230 nan 99.5"}});
+  ExpectProblems({{",column=flow", text, "declare missing=nan,missing_text=Ice"},
+                  {",column=flow,missing=-1", text, "declare missing_text=Ice"},
+                  {",column=flow,missing=-1,missing_text=Eqp", text, "declare missing_text=Eqp:Ice"},
+                  {",column=2", text, "if that line is a header, declare skip=3"},
+                  {",column=2,skip=1", "x\nt,Q\n1,2\n", "if that line is a header, declare skip=2"}});
 }
 
 }  // namespace
