@@ -1,5 +1,6 @@
 """Disk faults of the master and the replicas in real jobs."""
 
+import os
 import re
 import shutil
 from pathlib import Path
@@ -102,6 +103,22 @@ def test_replica_with_empty_disk_catches_up_during_run(probe, workspace):
         job.wait_for_saved_count(UNIT_COUNT)
     job.wait_for_exit()
     workspace.run_metacomm("verify", directory)
+
+
+def test_replica_that_is_damaged_during_the_run_is_repaired(probe, workspace):
+    job = probe.start_and_hold_last_unit(2)
+    directories = [Path(replica["data_directory"]) for replica in job.find_processes("replica")]
+    for index, directory in enumerate(directories):
+        # A segment's file is longer than its records.
+        with (directory / "0000000000000000.log").open("r+b") as file:
+            wait_until(lambda: any(os.pread(file.fileno(), 64, 200_000)), description="the replica's records")
+            file.seek(50_000 * (index + 1))
+            file.write(bytes(64))
+    probe.release_last_unit()
+    job.wait_for_exit()
+    assert len(directories) == 2
+    for directory in directories:
+        workspace.run_metacomm("verify", directory)
 
 
 def test_master_restarts_while_one_replica_is_paused(probe):

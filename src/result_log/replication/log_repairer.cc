@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace metacomm {
 
 void LogRepairer::RepairDamage(bool may_drop_records) {
@@ -31,33 +34,52 @@ void LogRepairer::HandleRecords(HolderIndex index, const ReplicationMessage& mes
 
 void LogRepairer::HandleFetch(HolderIndex index, uint64_t position) {
   const SharedBytes records = store_.ReadRecords(position);
-  // The end of the run waits for the origin's repair, which then needs this disk's.
-  if (records.empty() && index == kOriginHolder && position < origin_requested_position_)
+  // The end of the run waits for the follower's repair, which then needs this disk's.
+  if (records.empty() && position < scrubs_[index].requested_position)
     scrubber_.CheckRange(position, position + 1);
   followers_.Send(index, {.kind = ReplicationMessage::Kind::kRecords, .position = position}, {}, records);
 }
 
 bool LogRepairer::HandleScrubReply(HolderIndex index, uint64_t position) {
-  if (index != kOriginHolder || position > origin_requested_position_) return false;
-  origin_scrubbed_position_ = position;
+  FollowerScrub& scrub = scrubs_[index];
+  if (position > scrub.requested_position) return false;
+  if (std::exchange(scrub.scrubbed_position, position) != position)
+    scrub.progress_time = followers_.GetTime();
   return true;
 }
 
-void LogRepairer::HandleDisconnect(HolderIndex index) {
-  if (index == kOriginHolder) origin_requested_position_ = origin_scrubbed_position_ = 0;
-}
+void LogRepairer::HandleDisconnect(HolderIndex index) { scrubs_.erase(index); }
 
 bool LogRepairer::ScrubRecords(uint64_t end_position) {
   scrubber_.CheckPrefix(end_position);
-  const bool is_intact = scrubber_.IsFinished();
-  if (followers_.own_index() == kOriginHolder || streamer_.IsLost(kOriginHolder)) return is_intact;
-  if (origin_requested_position_ < end_position &&
-      streamer_.GetAcknowledgedPosition(kOriginHolder) >= end_position) {
-    origin_requested_position_ = end_position;
-    followers_.Send(kOriginHolder,
-                    {.kind = ReplicationMessage::Kind::kScrubRequest, .position = end_position});
+  bool is_intact = scrubber_.IsFinished();
+  for (const auto& [index, follower] : followers_.entries()) is_intact &= ScrubFollower(index, end_position);
+  return is_intact;
+}
+
+bool LogRepairer::ScrubFollower(HolderIndex index, uint64_t end_position) {
+  const bool is_origin = index == kOriginHolder;
+  if (streamer_.IsLost(index) || (!is_origin && (!streamer_.IsStarted(index) || voters_.IsRedundant(index))))
+    return true;
+  // The output directory needs every record. A replica that is behind checks those that it has.
+  const uint64_t position = std::min(end_position, streamer_.GetAcknowledgedPosition(index));
+  if (is_origin && position < end_position) return false;
+  FollowerScrub& scrub = scrubs_[index];
+  if (scrub.end_position < end_position && scrub.requested_position < position) {
+    if (scrub.scrubbed_position == scrub.requested_position) scrub.progress_time = followers_.GetTime();
+    scrub.end_position = end_position;
+    scrub.requested_position = position;
+    followers_.Send(index, {.kind = ReplicationMessage::Kind::kScrubRequest, .position = position});
   }
-  return is_intact && origin_scrubbed_position_ >= end_position;
+  if (scrub.scrubbed_position >= std::min(scrub.requested_position, end_position)) return true;
+  if (is_origin || !followers_.HasTimedOut(scrub.progress_time)) return false;
+  if (!std::exchange(scrub.is_reported, true)) {
+    LogMessage(fmt::format(
+        "replica {} makes no progress in checking its copy of the result log at position {}; run `metacomm "
+        "verify` on its directory before you rely on that copy",
+        index - 1, scrub.scrubbed_position));
+  }
+  return true;
 }
 
 void LogRepairer::ScrubOldRecords() {

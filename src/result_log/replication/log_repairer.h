@@ -5,7 +5,7 @@
 
 namespace metacomm {
 
-// Decides when the master's records, and those of a following origin, are scrubbed, and repairs the master's.
+// Decides when the records of the master and its followers are scrubbed, and repairs the master's.
 class LogRepairer {
  public:
   LogRepairer(LogStore& store, const ReplicationOptions& options, const FollowerSet& followers,
@@ -37,6 +37,17 @@ class LogRepairer {
   bool is_verified() const { return is_verified_; }
 
  private:
+  // On a follower's current connection.
+  struct FollowerScrub {
+    uint64_t end_position = 0;  // The argument of ScrubRecords that has caused the latest request.
+    uint64_t requested_position = 0, scrubbed_position = 0;
+    TimePoint progress_time;
+    bool is_reported = false;
+  };
+
+  // Returns whether the end of the run need not wait for that holder.
+  bool ScrubFollower(HolderIndex index, uint64_t end_position);
+
   LogStore& store_;
   const ReplicationOptions& options_;
   const FollowerSet& followers_;
@@ -45,7 +56,7 @@ class LogRepairer {
   const RecordStreamer& streamer_;
   const VoterSelector& voters_;
   const TimePoint start_time_ = followers_.GetTime();
-  uint64_t origin_requested_position_ = 0, origin_scrubbed_position_ = 0;  // On its current connection.
+  std::map<HolderIndex, FollowerScrub> scrubs_;
   bool is_verified_ = false;
 };
 

@@ -35,6 +35,7 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
     case Kind::kProbe:
       if (std::exchange(has_reported_full_disk_, store_.is_disk_full()) != store_.is_disk_full())
         SendToMaster({.kind = Kind::kDiskState, .value = store_.is_disk_full()});
+      SendScrubProgress();
       return SendToMaster({.kind = Kind::kProbeReply, .value = message.value});
     case Kind::kStart:
       return HandleStart(message.position);
@@ -131,9 +132,14 @@ void LogReplica::HandleSync() {
 
 void LogReplica::HandleScrubStop() {
   RequestRepair();
-  if (!requested_scrub_position_ || scrubber_.checked_position() < *requested_scrub_position_) return;
-  SendToMaster({.kind = Kind::kScrubReply, .position = *requested_scrub_position_});
-  requested_scrub_position_.reset();
+  SendScrubProgress();
+}
+
+void LogReplica::SendScrubProgress() {
+  if (!requested_scrub_position_) return;
+  const uint64_t position = std::min(scrubber_.checked_position(), *requested_scrub_position_);
+  SendToMaster({.kind = Kind::kScrubReply, .position = position});
+  if (position == *requested_scrub_position_) requested_scrub_position_.reset();
 }
 
 void LogReplica::RequestRepair() {

@@ -37,6 +37,7 @@ class LogReplica {
   void HandleRepair(const ReplicationMessage& message);
   void HandleSync();
   void HandleScrubStop();
+  void SendScrubProgress();
   void RequestRepair();
   void SendCommands();
   void SendToMaster(ReplicationMessage message, const SharedBytes& records = {});

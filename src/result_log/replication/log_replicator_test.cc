@@ -356,6 +356,22 @@ TEST_F(LogReplicatorTest, FinalScrubRepairsRecordsOfThisEpoch) {
   ExpectUnits({0, 100});
 }
 
+TEST_F(LogReplicatorTest, FinalScrubRepairsEveryReplica) {
+  for (const uint64_t unit_id : {0, 50}) DamageUnit(unit_id, 0);
+  for (const uint64_t unit_id : {50, 99}) DamageUnit(unit_id, 1);
+  DamageUnit(99);
+  ASSERT_TRUE(ScrubCommittedRecords());
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 100}, node);
+}
+
+TEST_F(LogReplicatorTest, FinalScrubDoesNotWaitForStoppedReplica) {
+  cluster_.StopProcess(0);
+  DamageUnit(50, 1);
+  WaitForHolderTimeout();
+  ASSERT_TRUE(ScrubCommittedRecords());
+  ExpectUnits({0, 100}, 1);
+}
+
 TEST_F(LogReplicatorTest, ScrubsOldRecordsOfALargeLogDuringTheRun) {
   cluster_.replication_options.unscrubbed_size = 20 * kResultSize;
   cluster_.replication_options.unscrubbed_rate = 0;

@@ -24,7 +24,7 @@ struct ReplicationMessage {
     kCommands = 12,        // Replica. In place of records, the list of its queued SteeringCommands.
     kSteering = 13,        // Master. In place of records, the committed SteeringState.
     kScrubRequest = 14,    // Master. The replica checks and repairs its records before `position`.
-    kScrubReply = 15,      // Replica. They are intact.
+    kScrubReply = 15,      // Replica. Those before `position` are intact.
   };
 
   Kind kind = Kind::kProbe;

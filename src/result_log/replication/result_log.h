@@ -135,7 +135,7 @@ class ResultLog {
   // before replaying earlier results with a ResultReader and before reporting success.
   bool IsVerified() const { return replicator_.IsVerified(); }
   // Checks those records before `end_position`, which is committed, that this process has not checked, here
-  // and in the output directory unless its host is away. Damage is handled likewise. Call it until it returns
+  // and on each follower whose host is not away. Damage is handled likewise. Call it until it returns
   // true.
   bool ScrubRecords(uint64_t end_position) { return replicator_.ScrubRecords(end_position); }
   // Names what keeps the log from committing, or returns an empty string.
