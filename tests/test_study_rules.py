@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from study_file_support import list_cells, run_study, start_study, write_study
 
 LINKS = [{"sites": ["home", "away"], "emulate": {"delay": "1ms"}}]
@@ -225,10 +225,76 @@ def test_sites_with_another_variable_of_a_later_stage_are_refused(workspace):
 
 
 def test_stage_that_cannot_be_checked_is_named(workspace):
-    # The stores are too small to keep a file for the check.
-    output = run_on_two_sites(workspace, "wc -c < $1", 0, "UNUSED=1", store_size="2MB")
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "echo {x}; head -c 100000 /dev/zero > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", "wc -c < $1", "sh", "{a.data}"]
+        """
+    # The sites never run together, and the stores are too small to keep a file for the check.
+    for index, options in enumerate([[], ["--append"]]):
+        write_study(workspace, text, "x\n1\n2\n" + index * "3\n4\n")
+        away = {"name": "away", "workers": index, "command_prefix": ["env", "UNUSED=1"]}
+        sites = [site | {"store_size": "2MB"} for site in [{"name": "home", "workers": 1 - index}, away]]
+        job = run_study(workspace, *options, configuration=workspace.write_configuration(sites, LINKS))
+    output = job.read_output()
     assert "site away" in output and "was not checked in stage b" in output
     assert "was not checked in the stored fields of stage a" in output
+
+
+@pytest.mark.parametrize("differing_stage", ["a", "b", None])
+def test_stage_whose_temporary_data_is_gone_is_checked(workspace, differing_stage):
+    # The site away begins each stage after a saved row of it, and before the third row of the site home ends.
+    # The observer ignores paths below /proc.
+    marker = f"/proc/self/root{workspace.directory}/marker"
+    script = f"""#!/bin/sh
+        if [ $METACOMM_SITE = away ]; then
+            touch {marker}.$1.away
+            until test -e {marker}.$1.saved; do sleep 0.1; done
+        elif ! mkdir {marker}.$1.first 2> /dev/null; then
+            until test -e {marker}.$1.away; do sleep 0.1; done
+        fi
+        sleep 0.1
+        term=0; [ $1 != {differing_stage} ] || term=$(({SITE_TERM}))
+        [ $1 = a ] || echo $(($(wc -l < $2) + term)) > y
+        [ $1 = b ] || yes $((1000 + $2 + term)) | head -n 20000 > data
+        """
+    workspace.write_file("model.sh", script, 0o755)
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["./model.sh", "a", "{x}"]
+        output_column = ["data=data,store=temporary"]
+        [[stage]]
+        name = "b"
+        command = ["./model.sh", "b", "{a.data}"]
+        output_column = ["y=y,shape=scalar"]
+        """
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 21)))
+    if differing_stage == "a":
+        # That site may be refused before it reaches the second stage.
+        workspace.write_file("marker.b.away", "")
+    away = {"name": "away", "workers": 1, "command_prefix": ["env", "RAIN_FACTOR=2"]}
+    # The stores are too small to keep a file for the check.
+    sites = [site | {"store_size": "4MB"} for site in [{"name": "home", "workers": 1}, away]]
+    job = start_study(workspace, configuration=workspace.write_configuration(sites, LINKS))
+    for name in "ab":
+        job.wait_for_status(
+            lambda status, name=name: any(
+                stage["name"] == name and stage["saved_count"] + stage["provisional_count"] > 0
+                for stage in status["stages"]
+            ),
+            3 * DEFAULT_TIMEOUT,
+        )
+        workspace.write_file(f"marker.{name}.saved", "")
+    job.wait_for_exit(2 if differing_stage else 0, 3 * DEFAULT_TIMEOUT)
+    assert "was not checked" not in job.read_output()
+    assert differing_stage is None or f"of stage {differing_stage}" in job.read_output()
 
 
 # The first execution keeps writing through its open descriptor. The observer ignores paths below /proc.

@@ -96,8 +96,23 @@ bool ContextCheck::Advance() {
 
 bool ContextCheck::NeedsHeldRow(uint64_t unit_id) const {
   const std::optional<uint32_t> index = services_.stage_services.find_unit_stage(unit_id);
-  return index && services_.stage_services.has_side_effects(*index) && !skipped_stages_.contains(*index) &&
-         !registry_.GetCheckedStages(id_).contains(services_.stages->at(*index).name);
+  if (!index || *index >= services_.stages->size() || skipped_stages_.contains(*index)) return false;
+  const CheckedStage& stage = (*services_.stages)[*index];
+  return (services_.stage_services.has_side_effects(*index) || LacksCompleteReference(stage)) &&
+         !registry_.GetCheckedStages(id_).contains(stage.name);
+}
+
+bool ContextCheck::LacksCompleteReference(const CheckedStage& stage) const {
+  const std::optional<SiteIndex> site = registry_.FindSite(context().record);
+  if (!site || stage.latest_units.empty() || (HasResults() && comparison_.differences.empty())) return false;
+  // If only its own site has run the stage, its row shows whether another site's will be kept.
+  const bool has_other_site = stage.latest_units.size() > stage.latest_units.count(*site);
+  const auto is_complete = [&](uint64_t unit_id) {
+    return !stage.incomplete_units.contains(unit_id) &&
+           !(has_other_site && context().units.Contains(unit_id));
+  };
+  return std::ranges::none_of(stage.repeatable_rows | std::views::keys, is_complete) &&
+         registry_.FindPeer(context().record) != nullptr;
 }
 
 std::string ContextCheck::DescribeUnit(uint64_t unit_id) const {
@@ -137,6 +152,11 @@ bool ContextCheck::BeginStageAttempt(size_t stage_index) {
   RangeSet complete_units = units;
   for (const uint64_t unit_id : stage.incomplete_units) complete_units.Erase(unit_id);
   if (!complete_units.empty()) units = complete_units;
+  // A held row may yet compare all fields.
+  if (const ContextRecord& record = context().record;
+      complete_units.empty() && !record.AwaitsVerdict() && !record.has_changed_files &&
+      !registry_.progress().has_round_ended && registry_.FindPeer(record) != nullptr)
+    return false;
   const std::optional<CheckedUnit>& unit = comparison_.peer_unit;
   if (!unit || !units.Contains(unit->unit_id)) {
     services_.loader.RequestPeerUnit(id_, units, true);

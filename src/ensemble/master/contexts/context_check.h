@@ -49,7 +49,7 @@ class ContextCheck {
   // `unit` is nullopt if the one with `requested_unit_id` cannot be loaded.
   void HandlePeerUnit(uint64_t requested_unit_id, std::optional<CheckedUnit> unit);
 
-  // For a study. Whether the unit's stage has side effects, and still awaits its check.
+  // For a study. Whether the unit's stage still awaits its check, for which no saved row will do.
   bool NeedsHeldRow(uint64_t unit_id) const;
   bool HasTask() const { return attempt_.has_value(); }
   // A context has one task at a time, as the checked one or as a peer.
@@ -104,7 +104,9 @@ class ContextCheck {
 
   // The context of a study stays pending until it has reproduced a result of each stage that its site runs.
   bool AdvanceStages();
-  // For a stage with side effects. Returns false unless a held row is being checked.
+  // Whether the temporary data of the stage's saved rows is gone, and a peer can compute a held row instead.
+  bool LacksCompleteReference(const CheckedStage& stage) const;
+  // Returns false unless a held row is being checked.
   bool AdvanceHeldRow();
   RangeSet SelectStageReferences(const CheckedStage& stage) const;
   // Returns false if no result of the stage can be repeated yet.

@@ -138,10 +138,11 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context, uint6
   const ContextRecord& record = context.record;
   const ContextCheck* check = FindCheck(record.id);
   if (record.verdict != kPending || record.has_changed_files ||
-      std::isinf(registry_.job().result_tolerance) || !registry_.NeedsUnsavedUnit(record) ||
-      (check != nullptr && check->HasTriedEnoughUnits()))
+      std::isinf(registry_.job().result_tolerance) || (check != nullptr && check->HasTriedEnoughUnits()))
     return false;
-  if (services_.stages != nullptr && !GetCheck(record.id).NeedsHeldRow(unit_id)) return false;
+  if (services_.stages != nullptr ? !GetCheck(record.id).NeedsHeldRow(unit_id)
+                                  : !registry_.NeedsUnsavedUnit(record))
+    return false;
   if (!SelectReferenceUnits(state()).empty())
     return (!record.is_resume || registry_.FindPeer(record) != nullptr) &&
            !CompareWithTrusted(registry_, record).empty();
