@@ -102,6 +102,17 @@ def test_resume_without_the_recorded_values_is_compared(workspace, damage):
     assert "does not reproduce a saved result" in job.read_output()
 
 
+def test_resume_with_side_effects_and_without_the_recorded_values_is_refused(workspace):
+    script = "env | grep ^HID | cut -d = -f 2 | tee $1/note.$METACOMM_UNIT_ID"
+    job = run_rows(workspace, script, 2, {"HIDDEN_A": "10"})
+    for path in job.output_directory.glob("workers/environments/*"):
+        path.unlink()
+    job = run_rows(workspace, script, 4, {"HIDDEN_A": "20"}, expected_status=2)
+    assert 'live_variables = ["HIDDEN_A"]' in job.read_output()
+    job = run_rows(workspace, script, 4, {"HIDDEN_A": "10"})
+    assert list_column(job, "stdout") == ["10\n"] * 4
+
+
 def test_added_worker_with_another_named_value_is_turned_away(workspace):
     workspace.environment["RAIN_SCALE"] = "1"
     script = f"echo $RAIN_SCALE >> {workspace.directory}/trace; sleep 1000"

@@ -385,6 +385,8 @@ std::optional<AdmissionVerdict> ExperimentGuard::CheckEnvironment(SiteIndex site
     revisions_.BeginRevision();
     decision = environments_.CheckWorker(site, request);
   }
+  if (decision.kind == kAdmit && files_.monitor().has_side_effects())
+    decision = environments_.CheckUnrestoredWorker(site, request);
   if (decision.kind == kAdmit) return std::nullopt;
   if (decision.kind == kRefuse && !request.is_added) RefuseRun(decision.message);
   if (decision.kind == kRefuse) LogMessage(decision.message);

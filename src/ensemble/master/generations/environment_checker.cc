@@ -162,6 +162,25 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
           id};
 }
 
+EnvironmentChecker::Decision EnvironmentChecker::CheckUnrestoredWorker(SiteIndex site,
+                                                                       const AdmissionRequest& request) {
+  const std::string& site_name = job_.sites.at(site).name;
+  const LaunchEnvironment& worker = request.launch_environment.value();
+  const EnvironmentRecord* record = FindBindingRecord(site_name, request);
+  if (!restores_values_ || worker.is_restored || record == nullptr || !IsInUse(*record) ||
+      record->launch_epoch == state_.launch_epoch || std::isinf(job_.result_tolerance))
+    return {};
+  const Names names = ListDifferences(record->digests, worker.digests);
+  if (names.empty()) return {};
+  return {
+      Decision::Kind::kRefuse,
+      fmt::format("site {} (host {}) differs from revision {} in {}. Its recorded values are lost, and units "
+                  "with side effects cannot be repeated to compare. Restore the values, or start the job "
+                  "with --accept-changes or --recompute. {}",
+                  site_name, request.host, record->revision, FormatVariableNames(names),
+                  FormatLiveVariableRemedy(names, job_.live_variables))};
+}
+
 EnvironmentChecker::Decision EnvironmentChecker::CheckNewCode(const CodeScanner& scan_new_code,
                                                               CodeScanner scan_all_code) {
   added_variables_.AddCode(scan_new_code, std::move(scan_all_code));

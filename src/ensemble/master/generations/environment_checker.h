@@ -40,6 +40,9 @@ class EnvironmentChecker {
 
   // `request` must have a launch_environment.
   Decision CheckWorker(SiteIndex site, const AdmissionRequest& request);
+  // For a job with side effects, in which no saved unit can be repeated. Refuses the first worker of a resume
+  // if it has other values than the site has recorded, and its agent could not restore those.
+  Decision CheckUnrestoredWorker(SiteIndex site, const AdmissionRequest& request);
   // For code that joins the running job, whose variables must agree only between sites. The arguments are
   // those of NamedVariables::AddCode. Returns kAdmit or kRefuse.
   Decision CheckNewCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code);
