@@ -161,6 +161,24 @@ def test_site_with_other_contents_at_another_path_does_not_keep_the_master(campa
     assert f"sum {1000 + sum(7 * row + 1 for row in range(ROW_COUNT))} on" in campaign.job.read_output()
 
 
+@pytest.mark.parametrize("other_offset", ["1000", "2000"])
+def test_moved_master_compares_a_later_file_with_another_name(campaign, other_offset):
+    workspace = campaign.workspace
+    workspace.write_file("factor.txt", "7")
+    site_keys = {}
+    for site in SITES:
+        path = workspace.write_file(f"{site}_offset.txt", "1000" if site == "home" else other_offset)
+        program = workspace.compile_program("programs/gated_ensemble.c", f'-DLATE_OFFSET_PATH="{path}"')
+        site_keys[site] = {"program": [str(program.rename(f"{program}_{site}"))]}
+    campaign.start_program("./gated_ensemble_home", campaign.gate.name, ROW_COUNT, site_keys=site_keys)
+    campaign.save_more_results()
+    campaign.kill_site("home")
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.end_fault("home")
+    campaign.finish_job()
+    assert f"sum {1000 + sum(7 * row + 1 for row in range(ROW_COUNT))} on" in campaign.job.read_output()
+
+
 def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campaign):
     run_metacomm = campaign.workspace.run_metacomm
     job = campaign.start_job(sites=SITES[:2])

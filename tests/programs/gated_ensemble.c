@@ -1,7 +1,7 @@
 /* An ensemble whose units wait for the lock on the file GATE.
    Arguments: GATE UNIT_COUNT. The master reads factor.txt, and prints the sum of the results.
    BUILD_NAME makes the executables of two sites differ. With OFFSET_PATH, the sum begins with the number in
-   that file. */
+   that file. With LATE_OFFSET_PATH, the first make_input adds that number. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -25,6 +25,11 @@ static int make_input(uint64_t unit_id, void* input, void* context) {
       return mc_set_failure_message("no factor.txt");
     factor = strtol(text, NULL, 10);
     fclose(file);
+#ifdef LATE_OFFSET_PATH
+    long offset;
+    if (fscanf(fopen(LATE_OFFSET_PATH, "r"), "%ld", &offset) != 1) return 1;
+    sum += offset;
+#endif
   }
   *(long*)input = factor * (long)unit_id;
   return 0;

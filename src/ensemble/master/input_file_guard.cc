@@ -333,6 +333,7 @@ InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFi
   if (HasMasterLeftOrigin()) {
     std::erase_if(files,
                   [this](const ObservedFile& file) { return file.is_input() && !IsCommonMasterFile(file); });
+    moved_files_.RecordOwnFiles(files);
     const auto has_path = [](const std::string& path) {
       const std::filesystem::path directory = Observer::GetInstance().working_directory();
       return ReadFileState(directory / path, true).type != FileState::Type::kMissing;
@@ -348,6 +349,15 @@ InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFi
   return AddRecord(
       {.host = context_.host, .is_origin_site = !HasMasterLeftOrigin(), .files = std::move(files)},
       {.working_directory = Observer::GetInstance().working_directory()});
+}
+
+void InputFileGuard::RefuseReplacedMasterFile() const {
+  if (const auto replacement = moved_files_.FindReplacement()) {
+    RefuseRun(fmt::format(
+        "the master on host {} has read {}, and no file with the contents of {}, which an earlier master has "
+        "read; give both the same contents or, if they may differ between sites, list them in site_files",
+        context_.host, replacement->own_path, replacement->origin_path));
+  }
 }
 
 InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,

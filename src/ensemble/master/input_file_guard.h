@@ -34,6 +34,8 @@ class InputFileGuard {
   // Unless they find differences, these append the files that the log lacks. The program has read
   // initial files before its ensemble.
   Comparison AddMasterFiles(std::vector<ObservedFile> files, bool are_initial = false);
+  // See MovedMasterFiles::FindReplacement. Throws RunStopped.
+  void RefuseReplacedMasterFile() const;
   Comparison AddBatchFiles(const ResultBatch& batch, const InputFileMonitor::BatchContext& context);
   // Whether the batch has a file whose version on the master's host is still being read.
   bool AwaitsMasterFile(const ResultBatch& batch);

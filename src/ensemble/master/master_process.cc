@@ -183,6 +183,12 @@ class MasterProcess : private MasterResources, private MasterCore {
       HandleChangedInputs(change);
     }
     StopProgressThread();
+    // Only a program's own callbacks read its files again in a replay.
+    if (context_.job.master_site != context_.job.origin_site && !ensemble_.make_unit_source &&
+        !ensemble_.find_staged_digest) {
+      guard_->CheckMasterFiles(Observer::GetInstance().TakeLoggedFiles());
+      guard_->files().RefuseReplacedMasterFile();
+    }
   }
 
   void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {

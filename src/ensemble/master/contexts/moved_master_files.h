@@ -2,6 +2,7 @@
 // paths (docs/internals/replica-sites.md). No I/O.
 #pragma once
 
+#include <optional>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -21,11 +22,23 @@ class MovedMasterFiles {
   const ObservedFile* FindUnpairedFile(const std::vector<ObservedFile>& files, bool are_initial,
                                        const std::function<bool(const std::string& path)>& has_path) const;
 
+  // Takes the files that this master has read.
+  void RecordOwnFiles(const std::vector<ObservedFile>& files);
+  struct Replacement {
+    std::string origin_path, own_path;
+  };
+  // Call it once this master has repeated every call of the earlier ones, and so must have read their files.
+  // Returns a file of the origin's master whose path and contents it has not read, if it has read one whose
+  // path and contents that master has not.
+  std::optional<Replacement> FindReplacement() const;
+
  private:
   uint32_t revision_ = 0;
   std::unordered_set<uint64_t> path_keys_, digests_;
   // The paths of the origin's master by their last component. One is empty if several have that.
   std::unordered_map<std::string, std::string> origin_paths_;
+  // The digests of data files by path.
+  std::unordered_map<std::string, uint64_t> origin_files_, own_files_;
 };
 
 }  // namespace metacomm
