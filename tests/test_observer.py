@@ -100,10 +100,19 @@ def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace
         assert ("file scale (" in job.read_output()) == (expected_status == 2)
 
 
-@pytest.mark.parametrize("call", ["chdir({!r})", "open({!r} + '/input', os.O_RDWR | os.O_CREAT)"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "chdir({!r})",
+        "open({!r} + '/input', os.O_RDWR | os.O_CREAT)",
+        "open({!r}, os.O_PATH)",
+        "readlink({!r} + '/link')",
+    ],
+)
 @pytest.mark.parametrize("does_appear", [True, False])
 def test_directory_that_a_call_needs_is_a_tested_path(workspace, does_appear, call):
     directory = workspace.write_file("update/input", "1").parent
+    (directory / "link").symlink_to("input")
     paths = [directory, workspace.directory / "moved"]
     if does_appear:
         paths[0].rename(paths[1])

@@ -129,7 +129,7 @@ class CommandTracer {
         DetachThread(target_id, status);
       return LogUntraced(thread_id, "calls ptrace");
     }
-    return call->operation > Operation::kLink || HandlePathCall(thread_id, stop, *call);
+    return call->operation > Operation::kReadLink || HandlePathCall(thread_id, stop, *call);
   }
 
   bool HandlePathCall(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call) {
@@ -152,6 +152,7 @@ class CommandTracer {
         LogUse(Kind::kExecute, path);
         return !IsPrivilegedProgram(path) || LogUntraced(thread_id, "starts the setuid program " + path);
       case Operation::kReadStatus:
+      case Operation::kReadLink:
       case Operation::kChangeDirectory:
         if (path == kCommandTracerExitPath) {
           released_ids_.insert(static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10)));

@@ -150,6 +150,7 @@ std::vector<std::string> FileRules::ListOwnLinks(const std::string& path) {
 
 std::optional<std::string> FileRules::OpenFile(const std::string& path, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0 && (flags & O_NOFOLLOW) == 0) EnterDirectory(path);
+  if ((flags & O_PATH) != 0) ReadStatus(path);
   // O_TMPFILE includes O_DIRECTORY.
   if ((flags & O_PATH) != 0 || ((flags & O_DIRECTORY) != 0 && (flags & O_ACCMODE) != O_RDONLY))
     return std::nullopt;

@@ -25,7 +25,7 @@ struct SystemCallStop {
 // filter.
 SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase);
 
-// Those up to kLink have paths.
+// Those up to kReadLink have paths.
 enum class Operation : uint8_t {
   kOpen,
   kOpenWithStructure,
@@ -38,7 +38,7 @@ enum class Operation : uint8_t {
   kReadStatus,
   kSymbolicLink,  // The target is argument 0.
   kLink,
-  kReadLink,  // It has a path too, but only CodeView and SeenFiles need it.
+  kReadLink,
   kTruncateDescriptor,
   kLockFile,
   kLockRange,

@@ -523,14 +523,14 @@ class Tracer {
     if (is_foreign) StopObserving(thread_id, "is built for another word size");
     const FilteredCall* call = is_foreign ? nullptr : FindFilteredCall(stop);
     if (call == nullptr) return Binding::kNone;
-    if (call->operation > Operation::kLink) {
+    if (call->operation > Operation::kReadLink) {
       HandleProcessCall(thread_id, tracee, stop, *call);
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
     }
-    commit_gate_.BeginCall(thread_id, stop, *call);
+    if (call->operation != Operation::kReadLink) commit_gate_.BeginCall(thread_id, stop, *call);
     rules_.TakeUnconfirmedPath();  // That of a snapshot belongs to no call.
     const std::string path = ReadFirstPath(thread_id, stop, *call);
-    if (UsesCodeView()) {
+    if (UsesCodeView() && (call->operation != Operation::kReadLink || !IsRankThread(thread_id))) {
       HandleViewedPathCall(thread_id, tracee, stop, *call, path);
     } else if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty()) {
       HandlePathCall(thread_id, tracee, stop, *call, host_path);
@@ -545,12 +545,6 @@ class Tracer {
                          const FilteredCall& call) {
     const auto& arguments = stop.arguments;
     switch (call.operation) {
-      case Operation::kReadLink:
-        if (page_.records_seen_files && page_.searching_thread_id != thread_id)
-          RecordSeenPath(thread_id, stop, call, ReadFirstPath(thread_id, stop, call));
-        if (UsesCodeView() && !IsRankThread(thread_id))
-          HandleViewedPathCall(thread_id, tracee, stop, call, ReadFirstPath(thread_id, stop, call));
-        return;
       case Operation::kTruncateDescriptor:
         if (const std::optional<std::string> path = FindAppendedPath(thread_id, arguments[0]))
           rules_.WriteDescriptor(*path, false);
@@ -723,8 +717,6 @@ class Tracer {
         return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
       case Operation::kExecute:
         return rules_.ExecuteFile(path);
-      case Operation::kReadLink:
-        return;
       case Operation::kRemove:
         private_files_.PrepareRemoval(path);
         return rules_.RemoveFile(path);
@@ -736,6 +728,7 @@ class Tracer {
         // A script may choose its data with `cd update || cd base`.
         [[fallthrough]];
       case Operation::kReadStatus:
+      case Operation::kReadLink:
         return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(
