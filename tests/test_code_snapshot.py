@@ -5,7 +5,7 @@ import shutil
 import sys
 
 import pytest
-from harness import SOURCE_DIRECTORY, disable_observer
+from harness import SOURCE_DIRECTORY, disable_observer, wait_until
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 ONE_WORKER = [{"name": "home", "workers": 1}]
@@ -178,3 +178,25 @@ def test_copies_of_code_and_configuration_are_synced_before_their_rename(workspa
     renames = [line.split(" ", 1) for line in trace.read_text().splitlines()]
     for suffix in ("/release/bin/solve", "/job/config.toml"):
         assert {state for state, target in renames if target.endswith(suffix)} == {"synced"}, suffix
+
+
+def test_mirror_without_hard_links_gets_a_synced_copy(workspace):
+    source = SOURCE_DIRECTORY / "tests/programs/trace_renames.c"
+    workspace.run_command("cc", "-shared", "-fPIC", source, "-o", "trace.so")
+    trace = workspace.write_file("renames", "")
+    workspace.environment.update(
+        LD_PRELOAD=str(workspace.directory / "trace.so"), RENAME_TRACE=str(trace), NO_HARD_LINKS="1"
+    )
+    model, barrier = workspace.directory / "model", workspace.directory / "barrier"
+    shutil.copy("/bin/sh", model)
+    script = f"echo {{x}}; touch {workspace.directory}/started; until [ -e {barrier} ]; do sleep 0.02; done"
+    configuration = workspace.write_configuration(ONE_WORKER, **disable_observer())
+    job = start_table(workspace, format_numbered_table(2), model, "-c", script, configuration=configuration)
+    wait_until((workspace.directory / "started").exists, description="the first member")
+    model.unlink()
+    shutil.copy("/bin/false", model)
+    barrier.touch()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["0\n", "1\n"]
+    renames = [line.split(" ", 1) for line in trace.read_text().splitlines()]
+    assert [state for state, target in renames if "/pinned/" in target] == ["synced"]

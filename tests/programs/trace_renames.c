@@ -1,6 +1,8 @@
 /* An LD_PRELOAD library that appends "synced TARGET" or "unsynced TARGET" to the file RENAME_TRACE for each
- * rename, according to whether the source is the file that the thread has last synced. */
+ * rename, according to whether the source is the file that the thread has last synced. With
+ * NO_HARD_LINKS, link fails as on a file system without hard links. */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +18,12 @@ int fsync(int descriptor) {
 }
 
 int fdatasync(int descriptor) { return fsync(descriptor); }
+
+int link(const char* source, const char* target) {
+  if (getenv("NO_HARD_LINKS") == NULL) return linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
+  errno = EPERM;
+  return -1;
+}
 
 int rename(const char* source, const char* target) {
   const char* trace_path = getenv("RENAME_TRACE");

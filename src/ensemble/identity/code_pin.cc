@@ -166,8 +166,15 @@ fs::path MirrorExecutable(const fs::path& mirror_directory, const fs::path& path
         fs::create_symlink(entry.path(), GetMirrorPath(mirror_directory, entry.path()), error);
     }
   }
-  if (link(copy_path.c_str(), executable.c_str()) != 0 && errno != EEXIST)
-    fs::copy_file(copy_path, executable, fs::copy_options::skip_existing);
+  if (link(copy_path.c_str(), executable.c_str()) == 0 || errno == EEXIST) return executable;
+  // Other processes, also of other hosts, run the file as soon as it exists.
+  std::string partial_path = executable.native() + std::string(kPartialSuffix) + "XXXXXX";
+  std::error_code error;
+  if (!FileDescriptor(mkostemp(partial_path.data(), O_CLOEXEC))) error.assign(errno, std::generic_category());
+  if (!error && CopyAndSyncFile(copy_path, partial_path, error) && !IsRegularFile(executable))
+    fs::rename(partial_path, executable, error);
+  unlink(partial_path.c_str());
+  if (error) throw fs::filesystem_error("copy", copy_path, executable, error);
   return executable;
 }
 
