@@ -149,8 +149,11 @@ def test_checkpoint_is_saved_once_more_before_a_known_end(workspace, probe, hold
     assert int(job.export_rows()[0]["value"]) >= 0
 
 
-def test_checkpoint_is_kept_off_the_host_of_its_worker(workspace, probe, hold_path):
+@pytest.mark.parametrize("has_store", [False, True])
+def test_checkpoint_is_kept_off_the_host_of_its_worker(workspace, probe, hold_path, has_store):
     site = {"name": "local", "launcher": "manual", "hosts": ["127.0.0.2", "127.0.0.3"], "workers": 2}
+    if has_store:
+        site["store_directory"] = str(workspace.directory / "store")
     configuration = workspace.write_configuration(
         assign_ports([site]), checkpoint_interval="50ms", log_replicas=0
     )
@@ -161,5 +164,6 @@ def test_checkpoint_is_kept_off_the_host_of_its_worker(workspace, probe, hold_pa
     # The checkpoints of unit 0 would go to gateway 0.
     wait_until(lambda: len(list(workspace.directory.glob("output/gateways/*"))) == 2)
     workspace.start_command("metacomm", "worker", "--job", "output", "--host", "127.0.0.2", "--", probe)
-    wait_until(lambda: list(workspace.directory.glob("output/gateways/local-1/checkpoints/*")))
+    pattern = "store/**/checkpoints/1/*" if has_store else "output/gateways/local-1/checkpoints/*"
+    wait_until(lambda: list(workspace.directory.glob(pattern)))
     finish_job(job, hold_path)

@@ -406,8 +406,7 @@ TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lo
   const TimePoint deadline = GetMonotonicTime() + kUploadTimeout;
   for (const uint16_t index : ListUploadGateways()) {
     transfers.push_back(DescribeTransfer({index}, checkpoint.header, deadline));
-    // The store does not fail with the gateway's host.
-    transfers.back().requires_other_host = GetStoredCheckpointDirectory(context_, index).empty();
+    transfers.back().requires_other_host = true;
     // The neighbors are likely to end with this host.
     transfers.back().has_alternative = !upload_neighbors_.empty() && !checkpoint.is_final;
   }
