@@ -1,6 +1,7 @@
 """A resume compares the input of every unit that has an outcome."""
 
 import signal
+import time
 
 import pytest
 from checkpoint_support import wait_for_checkpoint
@@ -111,11 +112,21 @@ def test_inputs_that_were_leased_during_an_audit_get_their_hashes(workspace, res
 def test_refusal_discards_the_failures_of_changed_inputs(resume_job):
     # The audit would take 100 s.
     job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", FAILING_UNIT="5000")
-    job.wait_for_status(lambda status: status["failed_count"] == 1)
+    site_log = job.output_directory / "logs/home.log"
+    wait_until(lambda: site_log.read_text().count("failed attempt") >= 3, description="the last attempt")
+    for _ in range(20):
+        time.sleep(0.2)
+        assert job.get_status()["failed_count"] == 0
     job.signal_process("master", signal.SIGURG)
     job.wait_for_exit(2)
     assert "inputs (among units" in job.read_output()
     assert "failed" not in {row["status"] for row in job.export_rows()}
+
+
+def test_unit_that_fails_during_an_audit_is_failed_after_it(resume_job):
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="50", FAILING_UNIT="5000")
+    job.wait_for_exit(1)
+    assert [index for index, row in enumerate(job.export_rows()) if row["status"] != "saved"] == [5000]
 
 
 @pytest.fixture

@@ -25,7 +25,8 @@ static int make_input(uint64_t unit_id, void* input, void* context) {
 
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   (void)context;
-  if (unit_id == read_variable("FAILING_UNIT", UINT64_MAX)) return 1;
+  if (unit_id == read_variable("FAILING_UNIT", UINT64_MAX))
+    return write(STDOUT_FILENO, "failed attempt\n", 15) != 0;
   *(long*)result = *(const long*)input;
   return *(long*)result == 1005000 && write(STDOUT_FILENO, "changed input\n", 14) != 14;
 }

@@ -525,8 +525,10 @@ void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
   const bool has_other_work =
       !SelectWithoutOutcome(log_, round_.units).Subtract(attempts_.deferred_units()).empty();
   const Duration unit_time = FromSeconds(planner_.EstimateCosts(job_.master_site).seconds);
-  const RangeSet held_units =
+  RangeSet held_units =
       has_other_work && !outages_.confirms_failures() ? outages_.provisional_units() : RangeSet();
+  // The audit may yet find that their inputs have changed.
+  held_units.Insert(log_.unaudited_units);
   RangeSet retried_units;
   for (const UnitFailure& failure : attempts_.FindFailures(held_units, has_other_work, unit_time, now)) {
     if (outages_.confirms_failures() && outages_.provisional_units().Contains(failure.unit_id)) {
