@@ -29,7 +29,18 @@ site share only the origin. But it blocks every start during an outage of a medi
 Letting a resume go on too, if the origin's log was the latest at the stop, was built and undone. A restored backup has that marker as well. With both other sites down in
 turn, it would have replaced the results of a later launch without a command. `recover` is the declaration that the disk is current.
 
+## The second list
+
+| Case | Chosen | Rejected |
+|---|---|---|
+| A stage's temporary data is too large to keep | A held row, as for side effects. A saved row without its stored fields is used only at the end. | Holding the first row of every stage costs three further executions of it on the critical path, also where a saved row will do. |
+| A resume with side effects has lost its recorded variables | Refuse, with the `live_variables` line. | Naming it as unchecked mixed two values with status 0. |
+| A moved master's later file with another name and path | At the end, the audit and the replay have repeated every call. An unread file of the origin's master, beside an unknown one, is a refusal. | Refusing at once fails each unit's own input file. Refusing after the audit fails inputs that the origin had made but not leased. |
+| A replica's log is damaged during the run | Each follower is scrubbed with the master. One that makes no progress for the holder timeout is named, and not awaited. | Awaiting it lets one hung disk hold the end of a finished run. Awaiting every record makes the end wait for a spare's catch-up. |
+
+The origin's master logs its files when it makes inputs. One that it first reads after its last input has no logged contents, and is not compared; no saved result depends on it,
+unless it plans a further round, whose inputs log it.
+
 ## Open
 
-- A stage whose temporary inputs are too large to keep is still only named as unchecked. A held row could check it.
-- A moved master's file with another name and path, which the program reads only during its ensemble, is covered only by the audit of the inputs.
+Each has a case in `bugs/`: `stage_of_sites_that_never_run_together_is_not_compared`, `resume_with_side_effects_accepts_other_thread_count` and `text_of_link_is_no_input`.
