@@ -187,11 +187,15 @@ def test_mirror_without_hard_links_gets_a_synced_copy(workspace):
     workspace.environment.update(
         LD_PRELOAD=str(workspace.directory / "trace.so"), RENAME_TRACE=str(trace), NO_HARD_LINKS="1"
     )
-    model, barrier = workspace.directory / "model", workspace.directory / "barrier"
-    shutil.copy("/bin/sh", model)
+    model, barrier = workspace.directory / "release/bin/model", workspace.directory / "barrier"
+    install_build(workspace, "release", "old")
+    # A program that finds a library relative to itself is not staged.
+    main = "int main(int count, char** arguments) { get_version(); return system(arguments[1]); }"
+    options = ["release/lib/librouting.so", "-Wl,-rpath,$ORIGIN/../lib", "-o", model]
+    workspace.run_command("cc", "-w", workspace.write_file("model.c", main), *options)
     script = f"echo {{x}}; touch {workspace.directory}/started; until [ -e {barrier} ]; do sleep 0.02; done"
     configuration = workspace.write_configuration(ONE_WORKER, **disable_observer())
-    job = start_table(workspace, format_numbered_table(2), model, "-c", script, configuration=configuration)
+    job = start_table(workspace, format_numbered_table(2), model, script, configuration=configuration)
     wait_until((workspace.directory / "started").exists, description="the first member")
     model.unlink()
     shutil.copy("/bin/false", model)
@@ -199,4 +203,6 @@ def test_mirror_without_hard_links_gets_a_synced_copy(workspace):
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["0\n", "1\n"]
     renames = [line.split(" ", 1) for line in trace.read_text().splitlines()]
-    assert [state for state, target in renames if "/pinned/" in target] == ["synced"]
+    # The first copy is made at the start, and the others are those of mirrors.
+    states = [state for state, target in renames if target.endswith("/bin/model")]
+    assert len(states) > 1 and set(states) == {"synced"}
