@@ -25,6 +25,7 @@ CommandAction DefineAgent(CLI::App& command) {
   command.add_option("--name", arguments->name)->required();
   command.add_option("--directory", arguments->directory)->required();
   command.add_option("--output-of-run", arguments->output_run_id);
+  command.add_option("--origin-host", arguments->origin_host);
   command.add_flag("--daemon", arguments->is_daemon);
   command.add_flag("--start", arguments->is_start);
   return [arguments] {

@@ -20,6 +20,7 @@
 #include "launcher/agent/launch_record.h"
 #include "launcher/agent/site_autonomy.h"
 #include "launcher/batch/allocation_release.h"
+#include "launcher/config/job_files.h"
 #include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
@@ -405,7 +406,20 @@ Path PinAgentDirectory(const AgentOptions& options) {
   return directory;
 }
 
+// A copy that runs on another host has the path, run id and master_host of its original.
+void CheckOriginHost(const AgentOptions& options) {
+  const Path job_directory = options.directory / kJobDirectory;
+  if (options.origin_host.empty() || !std::filesystem::exists(job_directory / kJobFile)) return;
+  const std::string host = ReadJobDescription(job_directory).origin_host;
+  if (host.empty() || host == options.origin_host) return;
+  throw Error(
+      ErrorCode::kFenced,
+      fmt::format("{} was last run on host {}, and is not the output directory of the launch on host {}",
+                  options.directory.string(), host, options.origin_host));
+}
+
 FileDescriptor ConnectToDaemon(const AgentOptions& options) {
+  CheckOriginHost(options);
   const Path directory = PinAgentDirectory(options);
   const std::string& name = options.name;
   const SocketPath socket_path(directory, name);

@@ -14,6 +14,8 @@ struct AgentOptions {
   Path directory;
   // If nonzero, `directory` must be the output directory of this run. Otherwise it is created if needed.
   uint64_t output_run_id = 0;
+  // If set, the connector refuses a `directory` whose latest launch was on another host.
+  std::string origin_host;
 };
 
 // Starts the daemon unless it is running, and copies between it and standard input and output until either

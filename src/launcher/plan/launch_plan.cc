@@ -327,8 +327,9 @@ CommandLine MakeOriginConnectorCommand(const LaunchRequest& request) {
   const Config& config = request.config;
   SiteConfig site = config.sites[config.master_site];
   site.metacomm_path.clear();
-  return MakeConnectorCommand(request, site, config.master_host.empty() ? GetHostName() : config.master_host,
-                              {.name = site.name});
+  const std::string host = config.master_host.empty() ? GetHostName() : config.master_host;
+  return AppendHostArgument(MakeConnectorCommand(request, site, host, {.name = site.name}),
+                            "--origin-host=" + GetHostName());
 }
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan) {

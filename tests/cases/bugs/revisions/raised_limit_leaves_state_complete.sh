@@ -18,12 +18,12 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
 int main(void) {
   const mc_ensemble ensemble = {.unit_count = 200, .result_type = MPI_INT, .compute_result = compute_result};
   const int status = mc_run_ensemble(&ensemble);
-  fclose(fopen("has_returned", "w"));
+  fclose(fopen(RETURN_PATH, "w"));
   sleep(5);
   return status;
 }
 C
-compile_program model.c model "-DHOLD_PATH=\"$hold_path\""
+compile_program model.c model "-DHOLD_PATH=\"$hold_path\"" "-DRETURN_PATH=\"$work_directory/has_returned\""
 hold_units
 program=("$work_directory/model")
 write_settings
@@ -32,7 +32,7 @@ start_run 127.0.0.1
 wait_for_takeover_availability 127.0.0.1
 steer_job 127.0.0.1 limit 100
 release_units
-wait_until $hang_timeout test -e disks/127.0.0.1/home/has_returned || report_setup_error "mc_run_ensemble has not returned"
+wait_until $hang_timeout test -e has_returned || report_setup_error "mc_run_ensemble has not returned"
 [ -z "${CONTROL:-}" ] || wait_until $hang_timeout has_exited $command_pid
 steer_job 127.0.0.1 limit --undo
 wait_for_exit $hang_timeout || report_setup_error "run has not ended"

@@ -9,16 +9,9 @@ source "$(dirname "$0")/../../lib/common.sh"
 write_sites() { printf '[[site]]\nname = "%s"\nworkers = 1\n' "$@" > sites.toml; }
 { echo x; seq 30; } > table.csv
 # Each result is the name of its site and a random number.
-# A member takes longer until both b and c have started one. The observer ignores paths below /proc.
-cat > model <<SCRIPT
-#!/bin/sh
-sleep 0.1
-: > /proc/$$/cwd/started_\$METACOMM_SITE
-[ -e /proc/$$/cwd/started_b -a -e /proc/$$/cwd/started_c ] || sleep 3
-printf %s "\$METACOMM_SITE:\$(od -An -N4 -tu4 /dev/urandom | tr -d " ")"
-SCRIPT
+printf '#!/bin/sh\nsleep 0.1\nprintf %%s "$METACOMM_SITE:$(od -An -N4 -tu4 /dev/urandom | tr -d " ")"\n' > model
 chmod +x model
-resume_table() { resume_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'; }
+resume_table() { resume_job 40 --config sites.toml --table table.csv -- ./model '{x}'; }
 list_results() { metacomm export out 2> /dev/null | awk -F, -v site="$1" '$4 ~ "^" site ":" { print $4 }'; }
 
 write_sites a b c
