@@ -29,7 +29,7 @@ run_on_origin() { run_on_host 127.0.0.1 "$@"; }
 write_ssh_site() {
   cat > sites.toml <<CONFIG
 master_host = "127.0.0.1"
-reissue_timeout = "5s"
+reissue_timeout = "${reissue_timeout:-5s}"
 [[site]]
 name = "a"
 launcher = "ssh"

@@ -1,14 +1,14 @@
 #!/bin/bash
 # A Pool's first call has read 1,500 small files, one for each item. Afterwards the worker checks all of them each time
 # that it has waited for work, so a call that reads no file at all becomes many times slower, for the rest of the job.
-# Expected: 100 such calls take at most 10 times the worker's processor time that they took before.
+# Expected: the median of 100 such calls takes at most 10 times the worker's processor time that it took before.
 # CONTROL=1 lets all items read one file.
 source "$(dirname "$0")/../../lib/common.sh"
 
 mkdir gauges
 for index in {0..1499}; do echo 1 > "gauges/$index.txt"; done
 cat > script.py <<'PYTHON'
-import metacomm, pathlib, sys, time
+import metacomm, pathlib, statistics, sys, time
 
 def read_gauge(index):
     if index >= 0:
@@ -17,7 +17,8 @@ def read_gauge(index):
 
 def measure_call_microseconds(pool):
     times = [pool.submit(read_gauge, -1).result() for _ in range(111)]
-    return round(1e4 * (times[110] - times[10]))
+    # The median ignores a replacement of the worker, whose processor time then starts at 0.
+    return round(1e6 * statistics.median(later - earlier for earlier, later in zip(times[10:], times[11:])))
 
 with metacomm.Pool(workers=1, output="out", progress=False) as pool:
     early_time = measure_call_microseconds(pool)

@@ -1,20 +1,21 @@
 #!/bin/bash
 # Each unit of a Pool reads one small file of its own.
-# Expected: units 900 to 999 take at most 5 times the worker's processor time of units 10 to 109.
+# Expected: the worker's median processor time for units 900 to 999 is at most 5 times that for units 10 to 109.
 # CONTROL=1 lets all units read one file.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir gauges
 for index in {0..999}; do echo 1 > "gauges/$index.txt"; done
 cat > script.py <<PYTHON
-import metacomm, pathlib, time
+import metacomm, numpy, pathlib, time
 def read_gauge(index):
     pathlib.Path(f"gauges/{$(is_control && echo 0 || echo index)}.txt").read_text()
     return time.process_time()
 if __name__ == "__main__":
     with metacomm.Pool(workers=1, output="out") as pool:
         times = sorted(pool.map(read_gauge, range(1000)))
-    print(round(1e4 * (times[109] - times[9])), round(1e4 * (times[999] - times[899])))
+    microseconds = 1e6 * numpy.diff(times)
+    print(round(numpy.median(microseconds[9:109])), round(numpy.median(microseconds[-100:])))
 PYTHON
 # shellcheck disable=SC2119 # The script has no arguments.
 run_script

@@ -7,6 +7,7 @@
 # CONTROL=1 has all rows from the start.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 # shellcheck disable=SC2119 # It needs no further settings.
 write_settings
 add_ssh_site a 9000 127.0.0.2 127.0.0.3

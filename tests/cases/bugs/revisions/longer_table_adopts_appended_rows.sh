@@ -5,6 +5,7 @@
 # CONTROL=1 resumes with the table of the replicas.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 write_ssh_site
 printf '%s\n' x 1 2 3 > table.csv
 # The observer ignores paths below /proc.

@@ -5,6 +5,7 @@
 # CONTROL=1 waits until takeover is available again.
 source "$(dirname "$0")/../../lib/hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 origin_home=disks/127.0.0.1/home
 mkdir $origin_home/rain
 for x in $(seq 1000); do echo $x > $origin_home/rain/$x.txt; done

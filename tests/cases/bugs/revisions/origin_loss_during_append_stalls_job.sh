@@ -4,6 +4,7 @@
 # CONTROL=1 leaves out the second append.
 source "$(dirname "$0")/../../lib/hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 origin_home=disks/127.0.0.1/home
 mkdir $origin_home/rain
 for x in $(seq 150); do head -c "$x" /dev/zero > "$origin_home/rain/$x.txt"; done

@@ -5,6 +5,7 @@
 # CONTROL=1 gives the command after the program's exit.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while a command is committed.
 cat > model.c <<'C'
 #include <metacomm.h>
 #include <stdio.h>

@@ -5,6 +5,7 @@
 # CONTROL=1 adds no host.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 compile_held_model
 program=("$work_directory/model" 1000 1 50)
 write_settings

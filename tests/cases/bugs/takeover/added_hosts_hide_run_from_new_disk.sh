@@ -5,6 +5,7 @@
 # CONTROL=1 adds one host.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 write_settings
 add_ssh_site a 9000 127.0.0.2 127.0.0.3
 write_table 150

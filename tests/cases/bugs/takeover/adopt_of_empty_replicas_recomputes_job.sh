@@ -12,6 +12,7 @@ if [ -n "${CONTROL:-}" ]; then
   require_exit_status 0
 else
   kill_host 127.0.0.5
+  : > 127.0.0.1.log
   start_table 127.0.0.{4,5}
   wait_until $hang_timeout grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
   steer_job 127.0.0.1 cancel

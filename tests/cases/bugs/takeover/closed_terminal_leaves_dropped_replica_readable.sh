@@ -27,6 +27,7 @@ wait_for_exit $hang_timeout
 steer_job 127.0.0.1 retry --units 0-9
 
 kill_host 127.0.0.4
+: > 127.0.0.1.log
 start_table 127.0.0.4
 wait_until $hang_timeout grep -q 'cannot reach the agent' 127.0.0.1.log || report_setup_error "the job does not wait for the new host"
 [ -n "${CONTROL:-}" ] || kill -HUP "$(find_launcher | head -n 1)" || report_setup_error "the command has ended"

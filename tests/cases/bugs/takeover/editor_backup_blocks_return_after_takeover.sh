@@ -6,6 +6,7 @@
 # CONTROL=1 leaves no backup of the table.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 write_ssh_site
 mkdir model
 echo terrain > model/terrain.txt

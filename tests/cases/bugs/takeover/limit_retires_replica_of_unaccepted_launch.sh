@@ -30,6 +30,7 @@ wait_until $hang_timeout has_stopped_replicas || report_setup_error "the replica
 kill_host 127.0.0.2
 restore_host 127.0.0.1
 [ -n "${CONTROL:-}" ] || steer_job 127.0.0.1 limit 1
+: > 127.0.0.1.log
 start_table 127.0.0.4
 wait_until $hang_timeout grep -q 'waiting for replica' 127.0.0.1.log || report_setup_error "the job does not wait for the replica"
 steer_job 127.0.0.1 cancel

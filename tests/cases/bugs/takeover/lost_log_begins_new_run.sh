@@ -5,6 +5,7 @@
 # CONTROL=1 starts with all 70 rows.
 source "$(dirname "$0")/../../lib/origin_host.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 write_ssh_site
 write_table() { { echo x; seq "$1"; } > table.csv; }
 run_table() {

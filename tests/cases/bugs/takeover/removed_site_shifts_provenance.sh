@@ -11,13 +11,19 @@ write_sites() { printf '[[site]]\nname = "%s"\nworkers = 1\n' "$@" > sites.toml;
 # Each result is the name of its site and a random number.
 printf '#!/bin/sh\nsleep 0.1\nprintf %%s "$METACOMM_SITE:$(od -An -N4 -tu4 /dev/urandom | tr -d " ")"\n' > model
 chmod +x model
-resume_table() { resume_job 40 --config sites.toml --table table.csv -- ./model '{x}'; }
+resume_table() { resume_job $hang_timeout --config sites.toml --table table.csv -- ./model '{x}'; }
 list_results() { metacomm export out 2> /dev/null | awk -F, -v site="$1" '$4 ~ "^" site ":" { print $4 }'; }
 
 write_sites a b c
-resume_table
-((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
-for site in b c; do list_results $site > $site.txt; [ -s $site.txt ] || report_setup_error "site $site has no result"; done
+# The other sites may finish the job before one has saved a result.
+run_table_at_all_sites() {
+  rm -rf out
+  resume_table
+  ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
+  for site in b c; do list_results $site > $site.txt; done
+  [ -s b.txt ] && [ -s c.txt ]
+}
+wait_until $hang_timeout run_table_at_all_sites || report_setup_error "site b or c has no result"
 [ -n "${CONTROL:-}" ] || write_sites a c
 resume_table
 ((exit_status == 2)) && report_pass "the resume is refused"

@@ -6,6 +6,7 @@
 # CONTROL=1 runs every command in one shared working directory.
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
+reissue_timeout=20s  # A stalled disk must not move the master while the job is extended.
 write_settings
 add_ssh_site a 9000 127.0.0.{2..4}
 write_table 5000
