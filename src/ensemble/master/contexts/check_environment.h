@@ -11,7 +11,8 @@ namespace metacomm {
 struct CheckedUnit {
   uint64_t unit_id = 0;
   SharedBytes input;
-  ValueSample sample;  // Of its saved result.
+  ValueSample sample;             // Of its saved result.
+  std::optional<SiteIndex> site;  // That has computed that result.
 };
 
 // What the checks of contexts need from the master.

@@ -162,7 +162,7 @@ bool ContextCheck::BeginStageAttempt(size_t stage_index) {
     services_.loader.RequestPeerUnit(id_, units, true);
   } else if (!services_.is_busy(id_)) {
     stage_index_ = stage_index;
-    attempt_.emplace(Attempt{{registry_, *unit, id_, false}});
+    attempt_.emplace(Attempt{{registry_, *unit, id_, false}, {}, unit->site});
     BeginReproduction(unit->sample);
   }
   return true;
@@ -347,7 +347,7 @@ std::string ContextCheck::BeginAttempt() {
       reference != nullptr && !comparison_.failed_units.Contains(reference->unit_id) &&
       !HasTriedEnoughUnits() &&
       !registry_.environment().SelectFittingUnits(record.site, RangeSet::Of(reference->unit_id)).empty()) {
-    attempt_.emplace(Attempt{{registry_, *reference, id_, false}});
+    attempt_.emplace(Attempt{{registry_, *reference, id_, false}, {}, reference->site});
     BeginReproduction(reference->sample);
     return "";
   }
@@ -482,6 +482,8 @@ void ContextCheck::CompareFiles(const ContextResult& result) {
   if (!attempt.reproduction || trusted_sites.contains(record.site) || record.has_changed_files ||
       !comparison_.file_difference.empty())
     return;
+  // That site was trusted then, and no other may have read the unit's own files.
+  if (attempt.reference_site) trusted_sites.insert(registry_.job().sites.at(*attempt.reference_site).name);
   comparison_.file_difference = services_.site_files.DescribeUnpairedFiles(
       executor_site, result.input_files, comparison_.is_reversed ? std::set{record.site} : trusted_sites,
       attempt.peer_files);

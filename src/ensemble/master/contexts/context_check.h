@@ -75,9 +75,10 @@ class ContextCheck {
   struct Attempt {
     CheckTask task;
     std::optional<Reproduction> reproduction;
-    std::vector<ObservedFile> peer_files;  // As ContextResult::input_files.
-    bool omits_fields = false;             // The saved result has lost stored fields.
-    bool has_erased_file = false;          // By a failed execution.
+    std::optional<SiteIndex> reference_site;  // That has computed the saved result which the context repeats.
+    std::vector<ObservedFile> peer_files;     // As ContextResult::input_files.
+    bool omits_fields = false;                // The saved result has lost stored fields.
+    bool has_erased_file = false;             // By a failed execution.
     bool tests_replacement = false;  // The task only shows whether the held unit can replace its output.
   };
 

@@ -16,7 +16,7 @@ std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& u
     if (result.cost.restart_count > 0) return;
     ValueSample sample = SampleLoggedResult(ParseType(reader.state().types.at(result.type_id)), result.bytes,
                                             decode_file, blob_reader);
-    if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample)};
+    if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample), result.site};
   });
   return reference;
 }
