@@ -16,6 +16,7 @@
 #include "study/master/study_master.h"
 #include "study/preflight/study_preflight.h"
 #include "study/preflight/trial_study.h"
+#include "study/summaries/summary_files.h"
 #include "study/worker/study_ensemble.h"
 #include "study/worker/study_worker.h"
 #include "table/input/resource_options.h"
@@ -125,6 +126,7 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
     CheckLocalExecutables(job, local_config);
   };
   auto study = std::make_shared<const StudyDefinition>(ReadStudyFile(path, file_options));
+  if (!study->summaries.empty()) RequireNetcdfForSummaries();
   if (is_trial) {
     options.run_preflight = std::bind_front(RunStudyPreflight, *study);
     study = std::make_shared<const StudyDefinition>(MakeTrialStudy(*study));

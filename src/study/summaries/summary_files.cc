@@ -9,6 +9,7 @@
 #include "export/output_file.h"
 #include "study/definition/stored_study.h"
 #include "study/summaries/study_summary.h"
+#include "table/output/formats/shared_library.h"
 
 namespace metacomm {
 namespace {
@@ -72,6 +73,17 @@ class SummaryDirectory {
 };
 
 }  // namespace
+
+void RequireNetcdfForSummaries() {
+#ifndef METACOMM_LINKS_FORMAT_LIBRARIES
+  try {
+    FindNetcdfFunction("nc_create");
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("the study's summaries are NetCDF files, and need libnetcdf: {}", error.what()));
+  }
+#endif
+}
 
 void RemoveStudySummaries(const std::string& output_directory) {
   SummaryDirectory(output_directory).RemoveOutdatedFiles({});

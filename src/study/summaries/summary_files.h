@@ -11,6 +11,9 @@ namespace metacomm {
 // summaries. Returns a warning for each final summary that omits rows or has no member.
 std::vector<std::string> WriteStudySummaries(const std::string& output_directory);
 
+// Throws kInvalidArgument if this host lacks the library with which WriteStudySummaries writes.
+void RequireNetcdfForSummaries();
+
 // Removes the files that WriteStudySummaries has written. It can write them again from the log.
 void RemoveStudySummaries(const std::string& output_directory);
 
