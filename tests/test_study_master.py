@@ -161,6 +161,39 @@ def test_store_holds_a_fraction_of_the_data_of_scattered_groups(workspace):
     assert list_cells(job, "year", "size") == [str(6 * FILE_SIZE)] * 8
 
 
+def test_study_that_nearly_full_stores_slow_down_names_the_remedy(workspace, gate):
+    """Row 18 is the first that exceeds three quarters of the store and half of the rest."""
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        command = ["sh", "-c", "[ {{x}} -lt 18 ] || flock -s {gate.name} true; head -c 100000 /dev/zero > a"]
+        output_file = ["data=a,store=temporary"]
+        [[stage]]
+        name = "year"
+        group_by = "year"
+        command = ["cat", "{{make.data}}"]
+        """
+    write_study(workspace, text, "x,year\n" + "".join(f"{row},2000\n" for row in range(1, 31)))
+    site = {"name": "here", "workers": 2, "store_size": f"{int(20.5 * FILE_SIZE)}B"}
+    job = start_study(workspace, configuration=workspace.write_configuration([site]))
+    wait_until(lambda: "because the stores lack room; raise store_size" in job.read_output())
+    fcntl.flock(gate, fcntl.LOCK_UN)
+    job.wait_for_exit(1)
+    assert "resume the run with a larger store_size" in job.read_output()
+
+
+def test_study_whose_store_holds_few_members_names_the_remedy(workspace, gate):
+    write_chain(workspace, gate, 12)
+    text = (workspace.directory / "study.toml").read_text()
+    workspace.write_file(
+        "study.toml", text.replace('"od ', f'"[ {{x}} = 0 ] || flock -s {gate.name} true; od ')
+    )
+    site = {"name": "here", "workers": 6, "store_size": f"{int(2.5 * FILE_SIZE)}B"}
+    job = start_study(workspace, configuration=workspace.write_configuration([site]))
+    wait_until(lambda: "stage make runs few rows at a time" in job.read_output())
+
+
 def test_resources_and_priorities_come_from_upstream_fields(workspace):
     workspace.environment["ORDER"] = str(workspace.directory / "order")
     text = """
@@ -279,3 +312,67 @@ def test_unlike_small_stores_finish_a_summary(workspace):
     job = run_study(workspace, configuration=workspace.write_configuration(sites))
     with netCDF4.Dataset(job.output_directory / "summaries/count.nc") as dataset:
         assert set(dataset["depth_count"][:].tolist()) == {30}
+
+
+def configure_unequal_hosts(workspace, **away):
+    sites = [
+        {"name": "home", "emulate_hosts": {"count": 1, "cores": 1}},
+        {"name": "away", "emulate_hosts": {"count": 1, "cores": 2}} | away,
+    ]
+    return workspace.write_configuration(sites, LINKS)
+
+
+def test_members_that_fit_only_a_full_site_stop_the_run_without_failing(workspace):
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        cores = 2
+        command = ["sh", "-c", "head -c 100000 /dev/zero > data; echo {x}"]
+        output_column = ["value=-,shape=scalar,type=int32"]
+        output_file = ["data=data,store=site"]
+        """
+    write_study(workspace, text, "x\n1\n2\n3\n4\n5\n6\n")
+    configuration = configure_unequal_hosts(workspace, store_size="350kB")
+    job = run_study(workspace, configuration=configuration, expected_status=1)
+    assert "larger store_size" in job.read_output()
+    assert (job.get_status()["saved_count"], job.get_status()["failed_count"]) == (3, 0)
+    job = run_study(workspace, configuration=configure_unequal_hosts(workspace, store_size="1MB"))
+    assert list_cells(job, "make", "value") == list("123456")
+
+
+def test_append_accepts_a_site_that_repeats_its_own_row(workspace, gate):
+    """Only `away` reads the file of row 0, which is the reference of its check after the append."""
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "read"
+        cores = "{cores}"
+        priority = "{cores}"
+        command = ["./model", "{x}"]
+        shared_input = ["model"]
+        output_column = ["value=-,shape=scalar,type=int32"]
+        """
+    model = f"""#!/bin/sh
+        flock --shared {workspace.directory}/$([ "$1" = 1 ] && echo gate || echo open_gate) true
+        cat {workspace.directory}/grids/$1
+        """
+    workspace.write_file("model", model, 0o755)
+    workspace.write_file("open_gate", "")
+    configuration = configure_unequal_hosts(workspace)
+
+    def write_rows(core_counts):
+        for row in range(len(core_counts)):
+            if not (workspace.directory / f"grids/{row + 1}").exists():
+                workspace.write_file(f"grids/{row + 1}", f"{row + 1}\n")
+        rows = "".join(f"{row + 1},{count}\n" for row, count in enumerate(core_counts))
+        write_study(workspace, text, "x,cores\n" + rows)
+
+    write_rows([2, 1, 1])
+    job = start_study(workspace, configuration=configuration)
+    job.wait_for_saved_count(2)
+    fcntl.flock(gate, fcntl.LOCK_UN)
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    write_rows([2, 1, 1, 2, 1, 2])
+    job = run_study(workspace, "--append", configuration=configuration)
+    assert list_cells(job, "read", "value") == list("123456")

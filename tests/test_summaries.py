@@ -1,5 +1,6 @@
 """Summaries that are folded at the sites: during a study, under faults, and by `metacomm summarize`."""
 
+import contextlib
 import fcntl
 import json
 import urllib.request
@@ -270,7 +271,8 @@ def test_damaged_partials_and_fields_are_computed_again(study, workspace):
         lambda status: get_summary_status(status).get("committed_count") == expected_count - 1
     )
     for path in study.list_blobs():
-        with path.open("r+b") as file:
+        # A fold may release the blob meanwhile.
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             file.seek(1000)
             file.write(b"damage")
     study.open_gate()
@@ -419,3 +421,14 @@ def test_series_of_different_lengths_keep_their_times(workspace):
         means = xarray.load_dataset(workspace.directory / path)[f"{name}_mean"]
         numpy.testing.assert_array_equal(means, expected)
         assert (means.units, means.time.dt.hour.values.tolist()) == ("m3 s-1", [0, 1, 2, 3, 4])
+
+
+def test_study_with_a_summary_is_refused_at_its_start_without_libnetcdf(study, workspace):
+    study.write_events(8)
+    study.write_study([EVENTS])
+    workspace.write_configuration([{"name": "home", "workers": 2}])
+    workspace.environment["METACOMM_NETCDF_LIBRARY"] = "absent.so"
+    assert "need libnetcdf: METACOMM_NETCDF_LIBRARY" in study.run_job(expected_status=2).read_output()
+    assert not (workspace.directory / "executions").exists()
+    study.write_study([], store="master")
+    study.run_job()

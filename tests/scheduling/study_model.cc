@@ -75,7 +75,7 @@ void StudyModel::HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> 
     facts.seconds = execution_seconds_.at({unit_id, *site});
     planner_.HandleResult(unit_id, facts);
   });
-  step_alarm_.RequestAt(job_.events.now() + 1ms);
+  step_alarm_.RequestAt(job_.events.now() + 1ms + shape_.planner_delay);
 }
 
 double StudyModel::FetchData(uint64_t unit_id, SiteIndex source, uint64_t size, SiteIndex site) {
@@ -130,7 +130,7 @@ void StudyModel::RunPeriodicStep() {
     store_wait_seconds_ += ToSeconds(kPlannerStepInterval);
     break;
   }
-  job_.events.Schedule(kPlannerStepInterval, [this] { RunPeriodicStep(); });
+  job_.events.Schedule(kPlannerStepInterval + shape_.planner_delay, [this] { RunPeriodicStep(); });
 }
 
 void StudyModel::RunStep() {
@@ -139,6 +139,7 @@ void StudyModel::RunStep() {
   planner_.UpdateStates();
   planner_.ApplySurvey(std::move(survey));
   for (size_t site = 0; site < shape_.sites.size(); ++site) {
+    peak_field_size_ = std::max(peak_field_size_, planner_.data().GetUsedSize(site));
     peak_store_size_ = std::max(
         peak_store_size_, planner_.data().GetUsedSize(site) + planner_.summaries().GetPartialSize(site));
   }
@@ -152,7 +153,7 @@ void StudyModel::RunStep() {
     job_.AddUnit({.input_size = 300, .result_size = is_transfer ? shape_.partial_size : 200});
   }
   adapter_.ApplyPlacements(planner_.TakePlacements());
-  job_.events.Schedule(kPlannerCommitTime, [this, count = planner_.unit_count()] {
+  job_.events.Schedule(kPlannerCommitTime + shape_.planner_delay, [this, count = planner_.unit_count()] {
     if (count > open_unit_count_) job_.scheduler().OpenUnits(open_unit_count_ = count);
     job_.ScheduleUnits();
   });

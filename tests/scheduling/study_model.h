@@ -21,6 +21,7 @@ struct StudyShape {
   uint64_t store_size = uint64_t{1} << 40;  // At each site.
   uint64_t partial_size = 0;
   Duration reissue_timeout = 10s;
+  Duration planner_delay{};  // Is added to the time of each step and commit, as on a slow master.
 };
 
 class StudyModel {
@@ -35,6 +36,8 @@ class StudyModel {
   const StudyPlanner& planner() const { return planner_; }
   // Of any site, without the copies of other sites' data.
   uint64_t peak_store_size() const { return peak_store_size_; }
+  // The same without partials.
+  uint64_t peak_field_size() const { return peak_field_size_; }
   uint64_t fetched_size() const { return fetched_size_; }
   // For how long any stage has waited for room in the stores.
   double store_wait_seconds() const { return store_wait_seconds_; }
@@ -60,7 +63,7 @@ class StudyModel {
   std::map<std::pair<uint64_t, SiteIndex>, double> execution_seconds_;  // The latest of a unit at a site.
   std::map<std::pair<uint64_t, SiteIndex>, double> arrival_times_;      // Of a unit's data at another site.
   std::map<std::pair<SiteIndex, SiteIndex>, double> link_end_times_;
-  uint64_t peak_store_size_ = 0, fetched_size_ = 0;
+  uint64_t peak_store_size_ = 0, peak_field_size_ = 0, fetched_size_ = 0;
   double store_wait_seconds_ = 0;
   bool is_finished_ = false;
 };

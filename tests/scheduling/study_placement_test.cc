@@ -133,6 +133,28 @@ TEST(StudyPlacementTest, ReaderLeavesAFullSiteOrTheStudyStops) {
   }
 }
 
+// A site can always send its partials, but only a fold releases the fields, and it must first write a
+// partial.
+TEST(StudyPlacementTest, StoreOfFourPartialsAlwaysHasRoomForAFold) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::vector<std::pair<double, double>> seconds = DrawStageSeconds(seed, 150);
+    for (auto& [first, second] : seconds) first *= seed % 2 == 0 ? 0.01 : 1;
+    TwoStageStudy study =
+        MakeTwoStageStudy(seconds, false, {{.worker_count = static_cast<uint32_t>(1 + seed % 7)}});
+    // The second stage may store a grid too, which the summary then reads.
+    const uint32_t stage_index = seed % 5 == 0 ? 1 : 0;
+    study.definition.stages[stage_index].fields = study.definition.stages[0].fields;
+    for (auto& [id, member] : study.shape.members) member.field_size = kStudyGridSize;
+    study.definition.summaries = {{.name = "hazard", .field = {stage_index, 0}}};
+    study.shape.partial_size = (6 + seed % 11) * kStudyGridSize;
+    study.shape.store_size = 4 * study.shape.partial_size;
+    study.shape.planner_delay = (seed % 3) * 200ms;
+    StudyModel model(study.definition, study.shape);
+    EXPECT_TRUE(model.RunUntil(3000)) << seed;
+    EXPECT_LE(model.peak_field_size() + study.shape.partial_size, study.shape.store_size) << seed;
+  }
+}
+
 TEST(StudyPlacementTest, StopsWhenKeptDataHasFilledTheStores) {
   TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(4, 400), false, MakeStudySites({1, 1.5}));
   study.definition.stages[0].fields[0].store = StageField::Store::kSite;

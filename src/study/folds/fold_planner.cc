@@ -119,6 +119,10 @@ class FoldPlanner::SummaryPlanner {
 
   void DiscardFloor(SiteIndex site) { GetQueue(site).floor.Discard(); }
 
+  bool HasReadyGroups() const {
+    return std::ranges::any_of(sites_, [](const auto& entry) { return !entry.second.ready_groups.empty(); });
+  }
+
   double EstimateTransferSeconds(SiteIndex site) const {
     return shared_.sites[site].transfer_seconds_per_byte * static_cast<double>(partial_size_);
   }
@@ -517,10 +521,8 @@ void FoldPlanner::SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bo
 
 void FoldPlanner::SetSiteIdle(SiteIndex site, bool is_idle) { shared_->sites[site].is_idle = is_idle; }
 
-Duration FoldPlanner::EstimateFinalTransferTime(SiteIndex site) const {
-  double seconds = 0;
-  for (const auto& summary : summaries_) seconds += summary->EstimateTransferSeconds(site);
-  return FromSeconds(seconds);
+bool FoldPlanner::HasWaitingFolds() const {
+  return std::ranges::any_of(summaries_, &SummaryPlanner::HasReadyGroups);
 }
 
 uint64_t FoldPlanner::EstimatePartialSize() const {

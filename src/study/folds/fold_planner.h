@@ -102,10 +102,10 @@ class FoldPlanner {
   void SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bool is_nearly_full);
   // Whether the site holds no unit at all. Near the end of the run, its last partial then leaves.
   void SetSiteIdle(SiteIndex site, bool is_idle);
-  // How long the site's last partials will take after its last member. 0 until it has sent one.
-  Duration EstimateFinalTransferTime(SiteIndex site) const;
   // The room that one fold of each summary is expected to need.
   uint64_t EstimatePartialSize() const;
+  // Whether the latest PlanFolds has left complete groups for a later fold.
+  bool HasWaitingFolds() const;
 
   // Call it after each round of changes, and once a second. The additions get consecutive unit ids from
   // `first_unit_id`. `is_idle` says that no member is ready or running, so nothing is gained by waiting.

@@ -117,6 +117,7 @@ std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
               .skipped_count = count_members(MemberState::kSkipped),
               .blocked_count = count_members(MemberState::kBlocked),
               .waits_for = DescribeStageWait(planner, index)};
+    progress[index].is_slowed_by_stores = planner.IsSlowedByStores(index);
     for (const uint32_t field_index : node.stored_fields)
       status.stored_bytes += planner.data().GetFieldSize({index, field_index});
     if (const StudyLogReader::StageResults& cost = log_reader.GetStageResults(index); cost.result_count > 0)
@@ -148,6 +149,10 @@ void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>&
     status.unit_count += stage.row_count - stage.skipped_count - stage.blocked_count;
     status.saved_count += stage.saved_count + stage.provisional_count;
     status.failed_count += stage.failed_count;
+    if (progress[index].is_slowed_by_stores && status.state == JobState::kRunning && status.message.empty()) {
+      status.message = fmt::format(
+          "stage {} runs few rows at a time, because the stores lack room; raise store_size", stage.name);
+    }
   }
   // While rows are queued, the number that run shows how many fit.
   const auto concurrency = static_cast<double>(std::max<uint64_t>(

@@ -9,6 +9,7 @@ namespace metacomm {
 struct StageProgress {
   StageStatus status;                  // Without the figures that need the scheduler.
   std::optional<double> mean_seconds;  // Of a member.
+  bool is_slowed_by_stores = false;
 };
 
 class ProgressMeter {

@@ -70,8 +70,11 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
   input.survey = adapter_.SurveySites(open_unit_count_, input.now);
   input.expects_checks = input.survey.sites.size() > 1 || master_.log.state().contexts.contexts().size() > 1;
   for (size_t index = 0; index < input.survey.sites.size(); ++index) {
-    input.survey.sites[index].store_capacity = master_.store.GetUsage(index).capacity;
-    input.survey.sites[index].has_refused_write = !master_.store.GetUsage(index).refused_field.empty();
+    const StoreUsage usage = master_.store.GetUsage(index);
+    PlannerSite& site = input.survey.sites[index];
+    site.store_capacity = usage.capacity;
+    site.has_refused_write = !usage.refused_field.empty();
+    site.refused_field = usage.refused_field;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace metacomm {
 
@@ -18,6 +19,7 @@ struct PlannerSite {
   bool has_refused_write = false;        // And it would still find no room.
   uint64_t unit_count = UINT64_MAX;      // Those that it holds, whether queued, running or unsaved.
   bool has_usable_workers = true;        // Otherwise they are yet to start, or between two allocations.
+  std::string refused_field;             // With has_refused_write.
   bool operator==(const PlannerSite&) const = default;
 };
 

@@ -48,7 +48,23 @@ SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now
     if (!survey.stranded_units.empty()) survey.stranded_units.Erase(record.leases.units());
     if (!survey.unstarted_units.empty()) survey.unstarted_units.Erase(record.leases[LeaseState::kStarted]);
   }
+  if (!survey.has_started_units) survey.restricted_units = ListRestrictedUnits();
   return survey;
+}
+
+std::map<std::set<SiteIndex>, RangeSet> SchedulerAdapter::ListRestrictedUnits() const {
+  std::map<std::set<SiteIndex>, RangeSet> restricted_units;
+  for (const auto& [unit_class, units] : scheduler_.classes().open_classes().classes()) {
+    std::set<SiteIndex> sites;
+    for (size_t site = 0; site < job_.sites.size(); ++site) {
+      const bool has_known_hosts = !scheduler_.sites()[site].known_hosts.empty();
+      if ((!has_known_hosts && job_.sites[site].worker_count > 0) ||
+          scheduler_.classes().FitsSite({unit_class.needs}, site))
+        sites.insert(site);
+    }
+    if (!sites.empty() && sites.size() < job_.sites.size()) restricted_units[sites].Insert(units);
+  }
+  return restricted_units;
 }
 
 bool SchedulerAdapter::UpdateBlockedSites(const std::set<SiteIndex>& refusing_sites) {

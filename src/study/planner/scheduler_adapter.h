@@ -19,6 +19,8 @@ class SchedulerAdapter {
   void ApplyPlacements(PlacementUpdate update);
 
  private:
+  // See SiteSurvey::restricted_units.
+  std::map<std::set<SiteIndex>, RangeSet> ListRestrictedUnits() const;
   // Returns the class without the sites whose stores are full.
   UnitClass RestrictClass(UnitClass unit_class) const;
   // A fold stays at its site, unless it must write, and only other sites accept writes.

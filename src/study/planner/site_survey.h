@@ -18,6 +18,9 @@ struct SiteSurvey {
   bool has_started_units = true;      // At a reachable site.
   RangeSet stranded_units;            // See StudyPlanner::SetSites.
   RangeSet unstarted_units;           // Only while a site is silent, and not in every survey.
+  // Only without has_started_units: the open units that some site has no host for, by the sites that have
+  // one.
+  std::map<std::set<SiteIndex>, RangeSet> restricted_units;
 };
 
 // From the planner.

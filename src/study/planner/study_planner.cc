@@ -355,6 +355,7 @@ void StudyPlanner::ApplySurvey(SiteSurvey survey) {
         !MakeBudget().FitsAnyStore(index))
       RemoveUnits(stages_[index].open_units.Subtract(stranded_units_));
   }
+  restricted_units_ = std::move(survey.restricted_units);
 }
 
 // A repetition may be dropped after it has written files, so a member with side effects gives up its result
@@ -592,7 +593,11 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
       if (stage.awaits_sites) break;
       stage.lacks_space = !budget.TryReserve(
           stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain);
-      if (stage.lacks_space) break;
+      if (stage.lacks_space) {
+        stage.is_slowed |= budget.LimitsConcurrency(stage_index, CountSlots(member));
+        break;
+      }
+      stage.is_slowed = budget.has_exceeded_limit();
       stage.lowest_priority = std::min(stage.lowest_priority.value_or(entry.priority), entry.priority);
       ++stage.reader_count;
       for (const auto& [input_site, size] : MeasureInputs(member))
@@ -738,11 +743,7 @@ PlacementUpdate StudyPlanner::TakePlacements() {
                           (node.data_groups.empty() ? 0 : data_.EstimateResultSize(index).value_or(0));
     std::set<SiteIndex>& full_sites = update.full_sites.emplace_back(budget.ListFullSites(index));
     // The units must reach the sites that can still hold their results.
-    std::erase_if(full_sites, [&](SiteIndex site) {
-      return is_stuck_ && data_.GetUsedSize(site) + summaries_.GetPartialSize(site) +
-                                  data_.EstimateResultSize(index).value_or(0) <=
-                              sites_[site].store_capacity;
-    });
+    std::erase_if(full_sites, [&](SiteIndex site) { return is_stuck_ && budget.FitsStore(index, site); });
   }
   // A fold releases data, and is short.
   summaries_.open_units().Intersect(unclassified_units_).ForEach([&](uint64_t unit_id) {
@@ -780,15 +781,41 @@ bool StudyPlanner::IsFinished() const {
   return is_settled_ && repetitions_.empty() && summaries_.open_units().empty() && summaries_.IsComplete();
 }
 
+std::string StudyPlanner::DescribeUnstorableUnits() const {
+  if (!is_stuck_ || restricted_units_.empty()) return {};
+  const StoreBudget budget = MakeBudget();
+  std::string description;
+  for (uint32_t index = 0; index < stages_.size(); ++index) {
+    RangeSet units = stages_[index].open_units;
+    if (!units.empty() && data_.EstimateResultSize(index).value_or(0) == 0) return {};
+    const auto may_get_room = [&](SiteIndex site) {
+      return sites_[site].contact != SiteContactState::kLost && budget.FitsStore(index, site);
+    };
+    for (const auto& [sites, restricted_units] : restricted_units_) {
+      const RangeSet waiting_units = units.Intersect(restricted_units);
+      if (waiting_units.empty() || std::ranges::any_of(sites, may_get_room)) continue;
+      units.Erase(waiting_units);
+      description = fmt::format(
+          "row {} of stage {} fits only the hosts of sites whose stores have no room for it, and nothing can "
+          "be "
+          "released; resume the run with a larger store_size",
+          unit_members_[waiting_units.front()].index, graph_.GetStage(index).name);
+    }
+    if (!units.empty()) return {};
+  }
+  return description;
+}
+
 std::string StudyPlanner::GetStopReason() const {
   if (std::string refusal = summaries_.GetRefusal(); !refusal.empty()) return refusal;
   const auto can_change = [](const PlannerSite& site) { return site.contact == SiteContactState::kSilent; };
   const auto has_workers = [](const PlannerSite& site) {
     return site.contact == SiteContactState::kReachable && site.worker_count > 0;
   };
-  if (!is_settled_ || HasOpenMember() || !summaries_.open_units().empty() ||
-      std::ranges::any_of(sites_, can_change) || std::ranges::none_of(sites_, has_workers))
+  if (!is_settled_ || summaries_.HasPendingFolds() || std::ranges::any_of(sites_, can_change) ||
+      std::ranges::none_of(sites_, has_workers))
     return {};
+  if (HasOpenMember()) return DescribeUnstorableUnits();
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
     if (!stages_[stage_index].lacks_space) continue;
     FieldId largest_field{stage_index, graph_.GetNode(stage_index).stored_fields.front()};

@@ -80,6 +80,11 @@ class StudyPlanner {
   // Whether the stage has ready members that wait for room in the stores, or for data at a silent or lost
   // site.
   bool LacksSpace(uint32_t stage_index) const { return stages_[stage_index].lacks_space; }
+  // Whether the stores are also too small for most workers, or so full that the stage gets units only each
+  // time that all have ended.
+  bool IsSlowedByStores(uint32_t stage_index) const {
+    return LacksSpace(stage_index) && stages_[stage_index].is_slowed;
+  }
   bool LacksData(uint32_t stage_index) const;
   // For an open unit.
   std::optional<SiteIndex> FindPreferredSite(uint64_t unit_id) const;
@@ -113,6 +118,7 @@ class StudyPlanner {
     std::vector<uint32_t> new_members;  // They enter the queue with the next plan.
     RangeSet open_units;
     bool lacks_space = false;
+    bool is_slowed = false;                     // See IsSlowedByStores.
     bool awaits_sites = false;                  // Each site has enough of its data groups.
     std::optional<int32_t> lowest_priority;     // Of the members that have got units.
     uint64_t input_size = 0, reader_count = 0;  // The stored bytes that those read, and their number.
@@ -169,6 +175,8 @@ class StudyPlanner {
   // Counts the open units that can run at reachable sites, up to `limit`.
   uint64_t CountRunnableUnits(uint64_t limit) const;
   bool HasOpenMember() const;
+  // Returns a stop reason if every open member fits only sites whose stores cannot hold its result.
+  std::string DescribeUnstorableUnits() const;
 
   const StudyGraph& graph_;
   const PlannerOptions options_;
@@ -182,9 +190,10 @@ class StudyPlanner {
   std::vector<Stage> stages_;
   std::map<SiteIndex, RangeSet> replayed_site_units_;  // Until FinishReplay: the logged preferences.
   std::set<SiteIndex> given_up_sites_;
-  bool is_stuck_ = false;                            // No unit runs, and no silent site is awaited.
-  RangeSet unclassified_units_, unpredicted_units_;  // Since the latest TakePlacements.
-  std::vector<MemberId> unit_members_;               // By unit id.
+  std::map<std::set<SiteIndex>, RangeSet> restricted_units_;  // Of the latest survey.
+  bool is_stuck_ = false;                                     // No unit runs, and no silent site is awaited.
+  RangeSet unclassified_units_, unpredicted_units_;           // Since the latest TakePlacements.
+  std::vector<MemberId> unit_members_;                        // By unit id.
   // By unit id. Until FinishReplay, it stands for Stage::open_units, whose updates would take longer.
   std::optional<std::vector<bool>> replayed_open_units_{std::in_place};
   std::map<MemberId, Repetition> repetitions_;

@@ -40,6 +40,8 @@ class SummaryTracker {
   const FoldPlanner& planner() const { return *planner_; }
   const std::map<uint64_t, LoggedFold>& folds() const { return folds_; }
   const RangeSet& open_units() const { return open_units_; }
+  // Whether a fold is open, or one will start without a further member.
+  bool HasPendingFolds() const { return !open_units_.empty() || (planner_ && planner_->HasWaitingFolds()); }
   // Of the partials in the site's store.
   uint64_t GetPartialSize(SiteIndex site) const;
   bool IsComplete() const;

@@ -1,0 +1,35 @@
+# Room for the fold that frees a store
+
+## Problem
+
+A store of 520 kB, four times its partial, stopped a study on a slow machine: it held 34 fields of 12.3 kB, and the fold that would have released them needed more than the
+remaining 102 kB. The members' limit was three quarters of the store, or 31 fields. Reading the planner gave three ways past that limit. Which of them that run took is unknown.
+
+| Way | Why it needs a slow master |
+|---|---|
+| When no unit has started, a site may use half of its remaining room. | That also held while a fold was added and not yet started. |
+| When no unit is open, the planner admits units into the headroom. | Members are planned before folds, so that also held in the step between a transfer and the next fold. |
+| Two units for each worker wait beyond the limit. | A site learns that its results are saved before it learns its new room, and then starts them. |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reserve a part of each store, which neither the sites' room nor the open units reach, and lend it only if no fold is open or waiting | Chosen. It changes only the budget. |
+| Always reserve a quarter | It costs large stores with small partials a quarter of their size. So the part is at most eight expected partials. |
+| Halve a fold whose write is refused | Not built. A refusal may only mean that a deletion is late, and each costs a worker 5 s. |
+| Send a refused partial in the fold's result | Not built. It needs no room at all, but a second form of partial in the ledger, the log and the readers. |
+| Let the gateway refuse members' writes near the end of the store | Not built. It discards finished members. It alone would cover a stage's first members, whose size is unknown. |
+
+`StudyPlacementTest.StoreOfFourPartialsAlwaysHasRoomForAFold` delays the planner by up to 0.4 s. With the three ways open, one of its 60 seeds leaves too little room, and now none does.
+Its first version also counted the site's earlier partial, and failed in 8 of 120 seeds with the new rule. That was the wrong property: such a site sends its partial, and then has room.
+
+## Stores that slow a study down
+
+A study of 200 rows in three stores of 1.5 MB had been thought too large for them, because it saved a row every few seconds. Given time, it completed in those stores, after a retry of lost fields. Beyond
+the limit, the planner admits a few units each time that all have ended. A stop would have refused a study that can finish, so the progress line names `store_size` instead.
+
+## Remote inputs
+
+A fold read each input's type and values in turn, with a round trip for each. Now all inputs are requested first. A study of 300 members, with a group reader and group maxima across a link of 200 ms,
+took 47 s before, with 138 members at the remote site, and 17 s after, with 181: one run each, on a loaded machine.
