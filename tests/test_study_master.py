@@ -1,5 +1,6 @@
 """The master of a study: order, provisional results, full stores, lost data and the site check."""
 
+import contextlib
 import fcntl
 import textwrap
 
@@ -50,6 +51,15 @@ def list_blobs(workspace):
     return sorted(path for path in paths if path.suffix != ".copy")
 
 
+def find_saved_blob(workspace, value):
+    """A discarded second execution of a row may have left a blob too, with another random value."""
+    for path in list_blobs(workspace):
+        with contextlib.suppress(FileNotFoundError):
+            if b"%d\n" % float(value) in path.read_bytes():
+                return path
+    raise AssertionError(f"no blob has the value {value}")
+
+
 def count_rows(status, stage_name, *states):
     stage = next((stage for stage in status["stages"] if stage["name"] == stage_name), None)
     return sum(stage[f"{state}_count"] for state in states) if stage else None
@@ -88,7 +98,7 @@ def test_reader_of_damaged_data_gets_that_of_a_repetition(workspace, gate, damag
     )
     job.wait_for_status(lambda status: count_rows(status, "make", "provisional") == 2)
     earlier_values = list_cells(job, "make", "value")
-    path = list_blobs(workspace)[0]
+    path = find_saved_blob(workspace, earlier_values[0])
     if damage == "remove":
         path.unlink()
     else:
@@ -104,7 +114,7 @@ def test_lost_site_data_is_restored_only_by_an_equal_result(workspace, gate, val
     job = start_study(workspace)
     job.wait_for_status(lambda status: count_rows(status, "make", "saved") == 1)
     saved_values = list_cells(job, "make", "value")
-    list_blobs(workspace)[0].unlink()
+    find_saved_blob(workspace, saved_values[0]).unlink()
     if value == RANDOM_VALUE:
         fcntl.flock(gate, fcntl.LOCK_UN)
         job.wait_for_exit(1)
