@@ -16,6 +16,8 @@ RATIO_TO_PEER = "ratio to the best peer"
 
 def report_rates(record: RunRecord) -> Iterator[Figure]:
     yield Figure("launch to last saved result", record.makespan, "s")
+    if record.exit_time is not None:
+        yield Figure("launch to exit", record.exit_time - record.launch_time, "s")
     yield Figure("launch to first saved result", record.first_saved_times[0] - record.launch_time, "s")
     yield Figure("rate", record.rate, "results/s")
     yield Figure("steady rate (20% to 80% of the run)", record.compute_steady_rate(), "results/s")

@@ -16,7 +16,7 @@ from .record import BenchmarkError, Progress, ResourceUsage, RunRecord
 from .run_directory import create_run_directory, run_verifier
 
 POLL_INTERVAL_SECONDS = 0.1
-USAGE_INTERVAL_SECONDS = 1
+WORKER_USAGE_INTERVAL_SECONDS = 1
 SAMPLED_WORKER_COUNT = 32
 REPORT_INTERVAL_SECONDS = 60
 CLOCK_TICKS_PER_SECOND = 100
@@ -101,7 +101,8 @@ class RunMonitor:
         self._network = network
         self._usage: dict[tuple[str, int], ResourceUsage] = {}
         self._start_cpu_seconds = read_machine_cpu_seconds()
-        self._next_usage_time = 0.0
+        self._next_worker_usage_time = 0.0
+        self._services: list[dict[str, Any]] = []  # The processes that are no workers.
         self._next_report_time = record.launch_time + REPORT_INTERVAL_SECONDS
         cut = record.job.cut
         self._cut_actions = (
@@ -118,9 +119,14 @@ class RunMonitor:
         if self._cut_actions and now >= self._record.launch_time + self._cut_actions[0][2]:
             self._apply_cut_action(*self._cut_actions.pop(0)[:2])
         self._sample_progress()
-        if now >= self._next_usage_time:
-            self._next_usage_time = now + USAGE_INTERVAL_SECONDS
-            self._sample_usage()
+        if now >= self._next_worker_usage_time:
+            self._next_worker_usage_time = now + WORKER_USAGE_INTERVAL_SECONDS
+            processes = self.list_processes()
+            workers = [process for process in processes if process["role"] == "worker"]
+            self._services = [process for process in processes if process["role"] != "worker"]
+            self._sample_usage(workers[:: 1 + len(workers) // SAMPLED_WORKER_COUNT])
+        # The time after a process's last sample is not counted, and a run may take only a few seconds.
+        self._sample_usage(self._services)
         if now >= self._next_report_time and self._record.progress:
             self._next_report_time += REPORT_INTERVAL_SECONDS
             saved_count = self._record.progress[-1].saved_count
@@ -128,6 +134,7 @@ class RunMonitor:
 
     def finish_record(self) -> None:
         record = self._record
+        record.exit_time = time.time()
         record.machine_cpu_seconds = read_machine_cpu_seconds() - self._start_cpu_seconds
         self._sample_progress()
         for (role, _), usage in self._usage.items():
@@ -167,11 +174,8 @@ class RunMonitor:
             site_counts = {site["name"]: site["saved_count"] for site in status["sites"]}
             record.progress.append(Progress(status["last_saved_at"], status["saved_count"], site_counts))
 
-    def _sample_usage(self) -> None:
-        processes = self.list_processes()
-        workers = [process for process in processes if process["role"] == "worker"]
-        others = [process for process in processes if process["role"] != "worker"]
-        for process in others + workers[:: 1 + len(workers) // SAMPLED_WORKER_COUNT]:
+    def _sample_usage(self, processes: list[dict[str, Any]]) -> None:
+        for process in processes:
             with contextlib.suppress(OSError, IndexError):
                 directory = Path(f"/proc/{process['pid']}")
                 ticks = (directory / "stat").read_text().rpartition(")")[2].split()[11:13]

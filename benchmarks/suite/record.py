@@ -38,6 +38,7 @@ class RunRecord:
     )  # IP bytes by source and destination.
     status: dict[str, Any] = field(default_factory=dict)  # `metacomm status --json` at the end.
     first_saved_times: list[float] = field(default_factory=list)  # One per master process.
+    exit_time: float | None = None  # Of `metacomm run`, which first checks the rest of the log.
     usage: dict[str, ResourceUsage] = field(default_factory=dict)
     machine_cpu_seconds: float | None = None  # Of every process on the machine, while the job ran.
     events: list[dict[str, Any]] = field(default_factory=list)  # As in testbed/events.jsonl.
