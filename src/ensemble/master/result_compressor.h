@@ -8,8 +8,8 @@
 
 namespace metacomm {
 
-// Makes the log's records of large batches on several threads, so that the master's event loop does not.
-// Used on the thread of `loop`, which must not run once this object is destroyed.
+// Makes the log's records of large batches. It compresses on several threads, so that the event loop does
+// not. Used on the thread of `loop`, which must not run once this object is destroyed.
 class ResultCompressor {
  public:
   using Handler = std::function<void(uint16_t gateway_index, const Results& results)>;
@@ -39,7 +39,8 @@ class ResultCompressor {
   std::deque<std::shared_ptr<Entry>> entries_;
   size_t queued_size_ = 0;
   std::deque<TaskThread> threads_;
-  size_t next_thread_index_ = 0;
+  size_t thread_index_ = 0;   // Of the thread that has got the latest batch.
+  size_t assigned_size_ = 0;  // Of its consecutive batches.
 };
 
 }  // namespace metacomm

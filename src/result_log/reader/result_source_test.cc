@@ -87,6 +87,34 @@ TEST_F(ResultSourceTest, ReadsOneBlockAndTwoHeadsForOneCell) {
   EXPECT_LT(GetDisk().read_size() - previous_size, 2 * kMaxLogBlockSize);
 }
 
+TEST_F(ResultSourceTest, StoresNoiseAfterItsHeadWithoutACopy) {
+  // The first payload is short enough for the log to copy it next to its head.
+  for (const ResultBatch& batch : {MakeTestBatch({0, 2}, 1, 300), MakeTestBatch({2, 15}, 1, 20000, true),
+                                   MakeTestBatch({10, 20}, 2, 20000)}) {
+    const SharedBytes head = CompressBatch(batch);
+    EXPECT_EQ(head.size(), GetBatchHeadSize(head));
+    SaveBatch(batch);
+  }
+  CloseMaster();
+  std::map<uint64_t, ResultSource> sources = OpenSources();
+  ASSERT_EQ(sources.size(), 20U);
+  for (auto& [unit_id, source] : sources) ExpectWindow(unit_id, source, 0, expected_.at(unit_id).size());
+  EXPECT_TRUE(Verify().damaged_ranges.empty());
+}
+
+TEST_F(ResultSourceTest, CompressesTheZerosThatFollowNoise) {
+  constexpr size_t kBlockCount = 40;
+  for (size_t noise_block_count = 0; noise_block_count < kBlockCount - 12; ++noise_block_count) {
+    ResultBatch batch = MakeTestBatch(RangeSet::Of(0), 1, noise_block_count * kMaxLogBlockSize);
+    Bytes payload(batch.payload.view().begin(), batch.payload.view().end());
+    payload.resize(kBlockCount * kMaxLogBlockSize);
+    batch.payload = std::move(payload);
+    const SharedBytes body = CompressBatch(batch);
+    EXPECT_TRUE(HasIntactBlocks(body)) << noise_block_count;
+    EXPECT_LT(body.size(), (noise_block_count + 1) * kMaxLogBlockSize) << noise_block_count;
+  }
+}
+
 TEST_F(ResultSourceTest, ReturnsNoDamagedByteAndVerifyFindsEach) {
   const uint64_t begin = GetLog().state().end_position;
   SaveBatch(SmoothPayload(MakeTestBatch({0, 2}, 1, kMaxLogBlockSize + 300)));

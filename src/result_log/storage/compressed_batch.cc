@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kBlockTableOffset = 8;  // After the head's size and the block count.
 constexpr size_t kBlockEntrySize = 12;
 constexpr size_t kHeadChecksumSize = 8;
+// The sample of a batch has its first blocks, and then those at a prime interval, so that it reaches each
+// part of a repeated record.
+constexpr size_t kLeadingSampleBlockCount = 4;
+constexpr size_t kSampleBlockInterval = 13;
 
 // A large result begins a block, so that reading it decodes no part of its neighbours.
 std::vector<ByteView> SplitIntoBlocks(const ResultBatch& batch) {
@@ -57,36 +61,68 @@ std::vector<LogBlock> ReadBlockTable(ByteReader& reader) {
   return blocks;
 }
 
+void WriteBlockEntry(uint8_t* head, size_t block_index, size_t block_size, ByteView stored) {
+  uint8_t* const entry = head + kBlockTableOffset + block_index * kBlockEntrySize;
+  StoreBigEndian<uint16_t>(entry, block_size);
+  StoreBigEndian<uint16_t>(entry + 2, stored.size());
+  StoreBigEndian(entry + 4, ComputeChecksum(stored));
+}
+
+SharedBytes EncodeLoggedFields(ResultBatch batch) {
+  batch.payload = batch.observation = {};
+  batch.fence_epoch = 0;
+  return EncodeResultBatch(batch);
+}
+
+size_t ComputeHeadSize(size_t block_count, ByteView fields) {
+  return kBlockTableOffset + block_count * kBlockEntrySize + fields.size() + kHeadChecksumSize;
+}
+
+// Writes the rest of a head that has its block entries.
+void FinishHead(uint8_t* head, size_t block_count, ByteView fields) {
+  const size_t head_size = ComputeHeadSize(block_count, fields);
+  const size_t checksum_offset = head_size - kHeadChecksumSize;
+  StoreBigEndian<uint32_t>(head, head_size);
+  StoreBigEndian<uint32_t>(head + 4, block_count);
+  std::memcpy(head + checksum_offset - fields.size(), fields.data(), fields.size());
+  StoreBigEndian(head + checksum_offset, ComputeChecksum({head, checksum_offset}));
+}
+
 }  // namespace
 
-SharedBytes CompressBatch(const ResultBatch& batch) {
-  ResultBatch logged_fields = batch;
-  logged_fields.payload = logged_fields.observation = {};
-  logged_fields.fence_epoch = 0;
-  const SharedBytes fields = EncodeResultBatch(logged_fields);
+SharedBytes MakeIncompressibleBatchHead(const ResultBatch& batch) {
   const std::vector<ByteView> blocks = SplitIntoBlocks(batch);
-  const size_t fields_offset = kBlockTableOffset + blocks.size() * kBlockEntrySize;
-  const size_t head_size = fields_offset + fields.size() + kHeadChecksumSize;
+  std::array<uint8_t, kLogBlockBufferSize> encoded;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const bool is_in_sample = index < kLeadingSampleBlockCount || index % kSampleBlockInterval == 0;
+    if (is_in_sample && EncodeLogBlock(blocks[index], encoded) > 0) return {};
+  }
+  const SharedBytes fields = EncodeLoggedFields(batch);
+  Bytes head(ComputeHeadSize(blocks.size(), fields));
+  for (size_t index = 0; index < blocks.size(); ++index)
+    WriteBlockEntry(head.data(), index, blocks[index].size(), blocks[index]);
+  FinishHead(head.data(), blocks.size(), fields);
+  return head;
+}
+
+SharedBytes CompressBatch(const ResultBatch& batch) {
+  if (SharedBytes head = MakeIncompressibleBatchHead(batch); !head.empty()) return head;
+  const SharedBytes fields = EncodeLoggedFields(batch);
+  const std::vector<ByteView> blocks = SplitIntoBlocks(batch);
+  const size_t head_size = ComputeHeadSize(blocks.size(), fields);
   const auto buffer =
       std::make_shared_for_overwrite<uint8_t[]>(head_size + batch.payload.size() + kLogBlockBufferSize);
   uint8_t* const body = buffer.get();
-  StoreBigEndian<uint32_t>(body, head_size);
-  StoreBigEndian<uint32_t>(body + 4, blocks.size());
-  uint8_t* entry = body + kBlockTableOffset;
   uint8_t* stored = body + head_size;
-  for (const ByteView block : blocks) {
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const ByteView block = blocks[index];
     size_t size = EncodeLogBlock(block, std::span<uint8_t, kLogBlockBufferSize>(stored, kLogBlockBufferSize));
     if (size == 0 || !DecodesTo({stored, size}, block))
       std::memcpy(stored, block.data(), size = block.size());
-    StoreBigEndian<uint16_t>(entry, block.size());
-    StoreBigEndian<uint16_t>(entry + 2, size);
-    StoreBigEndian(entry + 4, ComputeChecksum({stored, size}));
-    entry += kBlockEntrySize;
+    WriteBlockEntry(body, index, block.size(), {stored, size});
     stored += size;
   }
-  std::memcpy(body + fields_offset, fields.data(), fields.size());
-  const size_t checksum_offset = head_size - kHeadChecksumSize;
-  StoreBigEndian(body + checksum_offset, ComputeChecksum({body, checksum_offset}));
+  FinishHead(body, blocks.size(), fields);
   // The log bounds its memory by the sizes of the bodies.
   const ByteView view(body, stored);
   return view.size() < batch.payload.size() * 3 / 4 ? SharedBytes::Copy(view) : SharedBytes(buffer, view);

@@ -29,8 +29,11 @@ inline bool IsBatchRecord(RecordType type) {
 inline bool ShouldCompressBatch(const ResultBatch& batch) { return batch.payload.size() > kMaxLogBlockSize; }
 
 // Returns the body, without the members that are not logged: the observation and the fence epoch. It has
-// decoded each block again. The payload must not be empty.
+// decoded each block again. The payload must not be empty. If a sample of the blocks does not compress, it
+// returns only the head, and the rest of the body is the unchanged payload.
 SharedBytes CompressBatch(const ResultBatch& batch);
+// Returns that head, or no bytes if a block of the sample compresses. It takes about as long as a checksum.
+SharedBytes MakeIncompressibleBatchHead(const ResultBatch& batch);
 
 // These take the body, or its start. Returns the head's size, or 0 if `body` is too short to state it.
 size_t GetBatchHeadSize(ByteView body);

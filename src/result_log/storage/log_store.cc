@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "result_log/storage/compressed_batch.h"
+
 namespace metacomm {
 namespace {
 
@@ -271,12 +273,18 @@ void LogStore::Close() {
 
 void LogStore::Append(RecordType type, const SharedBytes& body, const ResultBatch* batch) {
   const uint64_t position = state_.end_position;
-  const Record record{position, RecordHeader::Create(type, body, position, state_.chained_hash), body};
+  const bool is_head =
+      type == RecordType::kCompressedBatch && batch != nullptr && GetBatchHeadSize(body) == body.size();
+  const SharedBytes& tail = is_head ? batch->payload : body;
+  const Record record{
+      position, RecordHeader::Create(type, body, position, state_.chained_hash, is_head ? tail.size() : 0),
+      body};
   ApplyAppendedRecord(record, batch);
   const auto header = record.header.Encode();
   unflushed_bytes_.insert(unflushed_bytes_.end(), header.begin(), header.end());
-  if (body.size() > kMaxCopiedBodySize) return AddChunk(body);
-  unflushed_bytes_.insert(unflushed_bytes_.end(), body.data(), body.data() + body.size());
+  if (is_head) unflushed_bytes_.insert(unflushed_bytes_.end(), body.data(), body.data() + body.size());
+  if (tail.size() > kMaxCopiedBodySize) return AddChunk(tail);
+  unflushed_bytes_.insert(unflushed_bytes_.end(), tail.data(), tail.data() + tail.size());
   if (unflushed_bytes_.size() >= kMaxCopiedChunkSize) AddChunk({});
 }
 
@@ -296,7 +304,7 @@ void LogStore::AppendRecords(const SharedBytes& records) {
 
 void LogStore::ApplyAppendedRecord(const Record& record, const ResultBatch* batch) {
   ApplyRecord(record, batch, state_, index_builder_);
-  size_since_snapshot_ += std::max<uint64_t>(record.body.size(), kRecordReplayCost);
+  size_since_snapshot_ += std::max<uint64_t>(record.header.body_size, kRecordReplayCost);
   const RecordType type = record.header.type;
   if (type == RecordType::kGeneration || type == RecordType::kSteering || type == RecordType::kWithdrawal)
     discard_end_position_ = record.GetEndPosition();

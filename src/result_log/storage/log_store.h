@@ -95,7 +95,8 @@ class LogStore {
   // Takes a snapshot of the current state, which is written once that is committed.
   void PrepareSnapshot();
 
-  // `batch` is the parsed body of a batch record.
+  // `batch` is the parsed body of a batch record. If the `body` of a compressed batch is only its head, the
+  // payload of `batch` follows it.
   void Append(RecordType type, const SharedBytes& body, const ResultBatch* batch = nullptr);
   // Appends whole records of another log. Throws kProtocol unless they are intact and continue this one.
   void AppendRecords(const SharedBytes& records);

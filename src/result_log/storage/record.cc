@@ -27,12 +27,14 @@ uint64_t GetBodyChecksum(RecordType type, ByteView body) {
 
 }  // namespace
 
-RecordHeader RecordHeader::Create(RecordType type, ByteView body, uint64_t position, uint64_t previous_hash) {
-  if (body.size() > kMaxRecordBodySize) {
+RecordHeader RecordHeader::Create(RecordType type, ByteView body, uint64_t position, uint64_t previous_hash,
+                                  size_t omitted_size) {
+  const size_t body_size = body.size() + omitted_size;
+  if (body_size > kMaxRecordBodySize) {
     throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("record size {} exceeds the limit of {} bytes", body.size(), kMaxRecordBodySize));
+                fmt::format("record size {} exceeds the limit of {} bytes", body_size, kMaxRecordBodySize));
   }
-  RecordHeader header{type, static_cast<uint32_t>(body.size()), GetBodyChecksum(type, body), previous_hash};
+  RecordHeader header{type, static_cast<uint32_t>(body_size), GetBodyChecksum(type, body), previous_hash};
   header.checksum = ComputeHeaderChecksum(header.Encode(), position);
   return header;
 }

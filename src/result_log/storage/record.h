@@ -23,8 +23,10 @@ struct RecordHeader {
   uint64_t previous_hash = 0;
   uint64_t checksum = 0;  // Of the other fields and the record's position.
 
-  // A batch's payload is not read: its body has its own checksums.
-  static RecordHeader Create(RecordType type, ByteView body, uint64_t position, uint64_t previous_hash);
+  // A batch's payload is not read: its body has its own checksums. The body of a compressed batch may lack
+  // its last `omitted_size` bytes.
+  static RecordHeader Create(RecordType type, ByteView body, uint64_t position, uint64_t previous_hash,
+                             size_t omitted_size = 0);
   // Returns nullopt unless `bytes` begins with an intact header that was written for `position`.
   static std::optional<RecordHeader> Parse(ByteView bytes, uint64_t position);
   std::array<uint8_t, kRecordHeaderSize> Encode() const;
@@ -36,7 +38,7 @@ struct Record {
   RecordHeader header;
   SharedBytes body;
 
-  uint64_t GetEndPosition() const { return position + kRecordHeaderSize + body.size(); }
+  uint64_t GetEndPosition() const { return position + kRecordHeaderSize + header.body_size; }
 };
 
 // Returns nullopt unless `bytes` begins with an intact record that was written for `position` after a record
