@@ -8,6 +8,9 @@ docs/benchmarks.md has the commands. `benchmarks.lab.report` prints every table 
 still reach 95% of its limit, and where does the rest go? One machine cannot answer: the run has 20,480 workers, each with a
 tracer, and three logs of 41 GB.
 
+The question for its repetition: does it still reach 95%, and are the master and the gateways within their memory goals, now that the log is compressed and the master's
+predictions are smaller? The smallest set of machines that holds it is the earlier one, with fewer cores for two replicas.
+
 ## The run
 
 One run at full size, at commit 280aca2e: 2 million members and 40 GB, on 640 hosts of 32 sleeping workers at three sites. It had 31

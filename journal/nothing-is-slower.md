@@ -1,0 +1,61 @@
+# Why 0.5.0 was slower than 0.4.0
+
+## Problem
+
+At commit 5f4a5a6d, `ingest-20kb` had fallen from 1,532 to 931 MB/s, `ingest-100mb` from 1,315 to 1,135, and `dispatch` from 34.2 to 30.3 million units/s. The master had 87 MB for a goal of 67.
+The first guess was the [log's codec](log-blocks.md).
+
+## Profiles
+
+`perf record -e cpu-clock` on a loaded machine; the master's processor time in ms, for 1.2 GB of random results of 20 kB:
+
+| Threads | 0.4.0 | 111db164 |
+|---|---|---|
+| The event loop | 508 | 714 |
+| The log's writer and the rest | 337 | 447 |
+| Compression, half of it the search for a layout | | 678 |
+| The [check of the log](final-scrub.md), which is new too | | 909 |
+
+Two of the reported regressions were faults of the measurement:
+
+- **"Twice the processor time" of the master and the gateways in `dispatch`.** The suite sampled them once a second, and the runs took 1.8 s and 2.0 s. The profile has 1,084 and 1,231 ms for the master, and 1,248 and 1,185 ms for the
+  gateways. The suite now samples ten times a second.
+- **13% more per unit of `main`.** The ranges overlapped. With 160 workers and 3,000 members, the profiles of all of metacomm's processes have 38.7 s in both versions, one run each.
+
+## Options
+
+Each was a switch in one build ([patch](../experiments/log_compression_variants.patch)), on 32 idle cores, in three alternating rounds without verification. The machine's speed drifted by a quarter between runs. All but 0.4.0 also try only every seventh
+block after four that do not compress, and allocate the output in the event loop.
+
+| Variant, 3.6 GB of 20 kB | Seconds to the last result | To the exit | The master's MB |
+|---|---|---|---|
+| Release 0.4.0, six runs | 3.0-3.4 | 3.1-3.5 | 49 |
+| One batch for each of six threads in turn | 5.0-5.7 | 5.8-6.7 | 83-86 |
+| The check reads with `O_DIRECT` | 4.6-5.1 | 6.0-8.1 | 89-91 |
+| The check reads 1 MiB at a time, not 4 | 4.3-5.5 | 8.3-9.5 | 74-82 |
+| No compression | 3.1-4.1 | 3.9-5.0 | 53-54 |
+| *The check waits for the last result, and:* | | | |
+| One batch for each thread in turn | 4.0-5.5 | 6.0-8.1 | 77-79 |
+| The same, trying every block | 4.7-5.0 | 7.1-7.6 | 80-82 |
+| One thread | 4.4-4.8 | 6.4-7.5 | 83-85 |
+| 768 KiB for each thread in turn | 3.4-4.0 | 5.7-6.6 | 86 |
+| Compression in the event loop | 3.6-3.8 | 6.1-6.3 | 86 |
+| No compression | 2.4-3.2 | 4.8-5.7 | 53 |
+
+`dispatch` took 1.6 to 2.1 s in 0.4.0, 2.5 to 2.9 s with a thread for each batch, 1.8 to 2.1 s with 768 KiB for each thread, and 1.7 to 1.8 s without compression.
+
+So the codec was not the cause: skipping its search changed nothing. The time went into waking a thread for each batch of 256 KiB, and the memory into the second copy of each batch. Allocating that in the loop's malloc arena
+helped only with results of 100 MB (88 to 70 MB), and was not kept.
+
+## Decision
+
+| Batch | Path |
+|---|---|
+| Its first four blocks and every 13th do not compress | The loop makes only the head. The log writes the payload from the receive buffer, as in 0.4.0, and the bytes on disk are unchanged. |
+| At most 32 KiB | Compressed in the loop, in about the time of two wake-ups. This was not measured by itself. |
+| Any other | A thread, which gets 768 KiB before the next one is woken |
+
+A batch that compresses only between the sampled blocks is now stored as it is. Grids have no such batches.
+
+The check stays as it is. Deferring it improves the time to the last result, which the suite reports, but delays the exit, which the user waits for. Direct reads save a fifth of the master's processor time and no
+elapsed time.
