@@ -55,7 +55,30 @@ helped only with results of 100 MB (88 to 70 MB), and was not kept.
 | At most 32 KiB | Compressed in the loop, in about the time of two wake-ups. This was not measured by itself. |
 | Any other | A thread, which gets 768 KiB before the next one is woken |
 
-A batch that compresses only between the sampled blocks is now stored as it is. Grids have no such batches.
+A batch that compresses only between the sampled blocks is now stored as it is.
 
 The check stays as it is. Deferring it improves the time to the last result, which the suite reports, but delays the exit, which the user waits for. Direct reads save a fifth of the master's processor time and no
 elapsed time.
+
+## Afterwards
+
+Idle and verified, three alternating runs, each in its order. [performance.md](../docs/performance.md#against-earlier-releases) has the medians.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| `ingest-20kb`, MB/s | 1,159, 1,048, 1,151 | 895, 1,050, 1,104 |
+| The master's processor time per unit, us | 16, 18, 17 | 35, 32, 30 |
+| `ingest-100mb`, MB/s | 1,099, 1,012, 1,158 | 888, 1,320, 1,182 |
+| `dispatch`, million units/s | 34.7, 29.1, 32.4 | 33.0, 36.4, 32.7 |
+| The master's processor time per unit, ns | 53, 63, 56 | 61, 55, 61 |
+| 3.6 GB of the workload `noisy`: seconds to the last result | 3.0, 3.2, 2.4 | 3.9, 3.2, 3.5 |
+| The log; the master's memory; its processor time | 3,435 MiB; 48 MB; 3.1 s | 2,580 MiB; 89 MB; 13.4 s |
+| 40,000 grids of the workload `depth`: seconds | 3.6, 3.6, 3.4 | 3.7, 3.7, 3.5 |
+| The log; the master's memory | 764 MiB; 19 MB | 138 MiB; 26 MB |
+
+## What stands in the way
+
+- **The check** is most of the master's remaining increase for random bytes, and the 1 to 1.5 s before the exit. It reads each byte back through the page cache, at 0.75 processor seconds per GB.
+- **`noisy`** is the codec's worst case: 3 processor seconds per GB save a quarter. Batches that wait are in the loop's malloc arena, and their records in those of the threads, so the master keeps two peaks of up to 32 MB. One
+  arena would join them, but the master is the user's process, whose own threads would then share one lock. So the goal is raised by that much.
+- **The 0.13 us more per empty unit** are mostly in the workers, spread over `BeginAttempt`, the fences and the loop itself. That is 0.003% of a unit of 5 ms.
