@@ -20,6 +20,7 @@ constexpr int kIntervalFactor = 100;
 constexpr Duration kMaxIntervalAfterFailure = 60s;
 constexpr Duration kReplyTimeout = 60s;
 constexpr const char* kUncheckedMessage = "the input files are still being checked or copied";
+constexpr const char* kNoMasterMessage = "no master is running from which to copy the input files";
 
 // A request, or the reply that has its serial number.
 struct InputMessage {
@@ -80,7 +81,14 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     PostTask([send_reply, message = SharedBytes(Serialize(reply))] { send_reply(message); });
   }
 
+  void AbandonRequest() {
+    if (!sent_serial_number_) return;
+    HandleReply({*sent_serial_number_, kNoMasterMessage});
+    RequestPreparation();  // The wait for the reply was no load on a file server.
+  }
+
   void HandleReply(InputMessage reply) {
+    if (reply.serial_number == sent_serial_number_) sent_serial_number_.reset();
     const std::lock_guard lock(mutex_);
     if (reply.serial_number == serial_number_) reply_ = std::move(reply);
     reply_arrived_.notify_one();
@@ -102,8 +110,11 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     reply_.reset();
     lock.unlock();
     PostTask([this, request] {
-      if (!send_request_(Serialize(request)))
-        HandleReply({request.serial_number, "no master is running from which to copy the input files"});
+      if (send_request_(Serialize(request))) {
+        sent_serial_number_ = request.serial_number;
+      } else {
+        HandleReply({request.serial_number, kNoMasterMessage});
+      }
     });
     lock.lock();
     if (!reply_arrived_.wait_for(lock, kReplyTimeout, [this] { return reply_.has_value(); }))
@@ -149,7 +160,8 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
 
   const Path directory_;
   const std::function<bool(const SharedBytes&)> send_request_;
-  bool is_requested_ = false;  // Used only on the loop.
+  bool is_requested_ = false;                   // Used only on the loop.
+  std::optional<uint64_t> sent_serial_number_;  // Likewise. Set until the reply arrives.
   std::atomic<uint64_t> appended_table_digest_ = 0;
   std::mutex server_mutex_;
   RequestHandler server_;
@@ -183,6 +195,8 @@ std::string InputMirror::PollPreparation(const FileDigests& digests) {
 }
 
 void InputMirror::RequestPreparation() { state_->RequestPreparation(); }
+
+void InputMirror::AbandonRequest() { state_->AbandonRequest(); }
 
 uint64_t InputMirror::GetAppendedTableDigest() const { return state_->appended_table_digest(); }
 

@@ -35,6 +35,9 @@ class InputMirror {
   std::string PollPreparation(const FileDigests& digests);
   // Makes the next preparation due.
   void RequestPreparation();
+  // For a holder without a master. Fails a request that awaits its reply, and then makes the next preparation
+  // due.
+  void AbandonRequest();
   // Returns the checksum of the latest kAppendedTableFile whose preparation has succeeded or failed, or 0.
   uint64_t GetAppendedTableDigest() const;
   // Calls `send_reply` later, on the loop.

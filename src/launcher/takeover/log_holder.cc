@@ -434,6 +434,7 @@ void LogHolder::HandleTimer() {
   if (mirror_.file_digests().size() < leadership_.report().file_digests.size()) RequestFilesAgain();
   known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
   leadership_.SetFileDigests(mirror_.file_digests());
+  if (leadership_.FindMaster() == nullptr) input_mirror_.AbandonRequest();
   leadership_.SetAppendedTableDigest(input_mirror_.GetAppendedTableDigest());
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
   if (is_status_due) RegisterDirectory();
