@@ -5,6 +5,7 @@
 # Expected: a unit with side effects never runs twice at once, or after it is saved, so each file has the saved peak.
 # CONTROL=1 sets only the second limit.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/held_units.sh"
 
 mkdir peaks
 write_three_sites 3 3 3
@@ -15,10 +16,12 @@ cat > model.sh <<SCRIPT
 echo \$1 >> /proc/$$/cwd/started
 exec 3> $PWD/peaks/\$1.txt
 sleep 2.5
+$(format_hold_loop '$1 = 10')
 peak=\$RANDOM\$RANDOM
 echo \$peak >&3
 printf %s \$peak
 SCRIPT
+hold_units  # The job must not end at the first limit.
 timeout -k 5 $hang_timeout metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
 run_pid=$!
 wait_until $hang_timeout grep -qsx 14 started || report_setup_error "the last member has not started"
@@ -27,6 +30,7 @@ if [ -z "${CONTROL:-}" ]; then
   sleep 0.4  # The interval between the user's commands, in which the sites learn of the first limit.
 fi
 metacomm limit out 15 > /dev/null || report_setup_error "the second limit has failed"
+release_units
 wait "$run_pid" || report_failure "exit status $?: $(tail -n 1 stderr)"
 (($(count_saved_rows out) == 15)) || report_pass "the job has ended at the first limit"
 differing_count=$(count_saved_rows out "(getline peak < (\"peaks/\" \$1 \".txt\")) <= 0 || peak != \$4")
