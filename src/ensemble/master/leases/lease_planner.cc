@@ -200,7 +200,8 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
 std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now) {
   for (const SiteRecord& site : sites_) {
     if (unit_seconds_.count > 0 || site.executions.empty()) continue;
-    const Duration age = now - site.executions.begin()->second.start_time;
+    const SiteRecord::Execution& execution = site.executions.begin()->second;
+    const Duration age = execution.checkpoint_progress + (now - execution.start_time);
     assumed_unit_time_ = std::max(assumed_unit_time_, std::min(2 * age, timings_.max_assumed_unit_time));
   }
   std::vector<Candidate> candidates;

@@ -75,6 +75,29 @@ TEST(LeasePlannerTest, LastUnitIsLeasedToASiteWhoseWorkersRunAnOverdueUnitAndIts
   EXPECT_EQ(planner.PlanLeases(RangeSet::Of(3), {}, 1h, now + 1min)[0].leased_units, RangeSet::Of(3));
 }
 
+// Each checkpoint resets the start_time of an execution.
+TEST(LeasePlannerTest, IdleSiteGetsTheUnitThatIsQueuedBehindAFirstUnitWithCheckpoints) {
+  const SchedulerTimings timings;
+  const TimePoint now = TimePoint() + 1h;
+  std::vector<SiteRecord> sites(2, SiteRecord(timings));
+  for (SiteRecord& site : sites) {
+    site.session = SessionId{};
+    site.contact = SiteContact::kConnected;
+    site.contact_time = now;
+    site.load.worker_count = site.load.usable_count = 1;
+    site.load.input_capacity = 1 << 30;
+  }
+  sites[0].load.running_count = sites[1].load.idle_count = 1;
+  sites[0].executions[0] = {RangeSet::Of(0), "host", now, 1min};
+  sites[0].leases.SetState(RangeSet::Of(0), LeaseState::kStarted);
+  sites[0].leases.SetState(RangeSet::Of(1), LeaseState::kQueued);
+  sites[1].load.round_trip_time = 160ms;
+  DurationPredictor predictor(sites.size());
+  LeasePlanner planner(sites, predictor, timings, false);
+  planner.RecordInputs(2, 16, 100us);
+  EXPECT_EQ(planner.PlanLeases({}, {}, 1h, now)[0].recalled_units, RangeSet::Of(1));
+}
+
 TEST(LeasePlannerTest, BrieflySilentSiteIsNotCopiedWhileAnotherHasAQueue) {
   for (const bool has_queue : {false, true}) {
     const SchedulerTimings timings;
