@@ -16,7 +16,7 @@ while [ \$day -lt 12 ]; do
   day=\$((day + 1))
   [ -e $barrier_path ] || sleep 1
   echo day \$day > day.rst
-  [ \$((day % 4)) != 0 ] || { sleep 0.05; echo flow \$day >> flow.txt; }
+  [ \$((day % 4)) != 0 ] || { until [ -e $barrier_path.stored ]; do sleep 0.05; done; echo flow \$day >> flow.txt; }
   echo \$day >> $PWD/progress.log
   until [ \$day != \$last_day ] || [ -e $barrier_path ]; do sleep 0.1; done
 done
@@ -31,6 +31,9 @@ interrupt_after() {
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
+# A commit that is not yet due is lost with the next write, so the append waits for the checkpoint of day 4.
+wait_until $hang_timeout has_checkpoint_with "day 4" || report_setup_error "no checkpoint has day 4"
+touch barrier.stored
 interrupt_after 4 "flow 4"
 interrupt_after 6 "day 6"
 release_barrier
