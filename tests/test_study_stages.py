@@ -260,9 +260,13 @@ def test_resume_repeats_only_what_an_edit_changes(workspace):
 
 def test_rows_are_appended_to_a_running_study(workspace):
     workspace.environment["RELEASE"] = str(workspace.directory / "release")
-    workspace.write_file(
-        "model", '#!/bin/sh\nwhile [ $1 = 2 ] && [ ! -p "$RELEASE" ]; do sleep 0.05; done\ncat rain\n', 0o755
-    )
+    # With a side effect, the held member gets no copy, which would occupy the idle worker.
+    script = """#!/bin/sh
+        echo > "$RELEASE.$1"
+        while [ $1 = 2 ] && [ ! -p "$RELEASE" ]; do sleep 0.05; done
+        cat rain
+        """
+    workspace.write_file("model", script, 0o755)
     text = """
         table = "rows.csv"
         [[stage]]
