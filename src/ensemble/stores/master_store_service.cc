@@ -12,8 +12,10 @@
 namespace metacomm {
 namespace {
 
-// A gateway that is silent for this long keeps its garbage until the next run, or `metacomm clean`.
 constexpr Duration kGatewaySilenceTimeout = 3s;
+// A gateway that is silent for this long keeps its garbage until the next run, or `metacomm clean`. It sends
+// no report while its disk deletes files.
+constexpr Duration kFinalSilenceTimeout = 10s;
 constexpr Duration kFinalCollectionTimeout = 30s;
 // A resumed run may have nothing to compute, and end before its sites have started.
 constexpr Duration kFirstReportTimeout = 10s;
@@ -176,6 +178,9 @@ void MasterStoreService::StopIfStoresAreFull(TimePoint now) {
     descriptions.push_back(fmt::format("site {} uses {} of {}", context_.job.sites[site].name,
                                        FormatSize(usage.used_size), FormatSize(usage.capacity)));
   }
+  // A partial leaves its store once it has crossed its link, however long that takes.
+  is_full = is_full && std::ranges::none_of(scheduler_.classes().open_classes().classes(),
+                                            [](const auto& entry) { return entry.first.is_transfer; });
   const uint64_t saved_count = state_.saved_units.size();
   if (!is_full || descriptions.empty() || std::exchange(full_saved_count_, saved_count) != saved_count)
     return full_time_.reset();
@@ -208,7 +213,7 @@ bool MasterStoreService::FinishCollection() {
                                               !state_.steering.IsSiteAbandoned(site);
     if (is_report_expected && !collector_.HasReportedSince(site, *settled_time_)) return false;
   }
-  return collector_.IsSettled(now - kGatewaySilenceTimeout, *settled_time_);
+  return collector_.IsSettled(now - kFinalSilenceTimeout, *settled_time_);
 }
 
 }  // namespace metacomm

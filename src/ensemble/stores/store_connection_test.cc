@@ -28,7 +28,7 @@ class StoreConnectionTest : public testing::Test {
     for (const ChunkRequest& request : std::exchange(requests_, {})) {
       const BlobId& id = request.reference.id;
       ChunkReply reply{id, request.index};
-      if (const SharedBytes& blob = blobs_.at(id.unit_id); blob.size() > 0) {
+      if (const SharedBytes& blob = blobs_.at(id.unit_id); !blob.empty()) {
         const BlobChunk chunk = MakeBlobChunk(
             id, request.index, blob.Slice(request.index * kBlobChunkSize, id.GetChunkSize(request.index)));
         reply = {id, request.index, request.scope, ChunkReply::kFound, chunk.checksum, chunk.contents};
