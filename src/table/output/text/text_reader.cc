@@ -336,7 +336,7 @@ class TextReading {
   std::string DescribeWordRemedy(std::string_view cell) const {
     const bool is_word = ClassifyLabel(cell) == LabelKind::kWord;
     std::string remedy;
-    if (array_.elements.size() == 0 && layout_.header_cell_count == 0) {
+    if (array_.elements.empty() && layout_.header_cell_count == 0) {
       const size_t line_number = reader_.line_number() - declaration_.header_size;
       const std::optional<TableLayout> header = DetectLayout(text_, {}, layout_.delimiter, line_number);
       const std::optional<size_t> format_line = header ? header->format_line : std::nullopt;
