@@ -28,6 +28,8 @@ depth=\$(solve \$1)
 postprocess \$depth
 sleep 0.3
 wait_at_barrier postprocessed
+# The master needs the only worker for a check before it saves these results, so member 9 must not block it too early.
+for _ in \$(seq 100); do [ \$1 -le 4 ] || [ -e /proc/$$/cwd/has_saved ] || sleep 0.1; done
 [ \$1 != 9 ] || wait_at_barrier restored
 SCRIPT
 { echo x; seq 12; } > table.csv
@@ -41,8 +43,9 @@ touch released_solved
 wait_until $hang_timeout test -e reached_postprocessed || report_setup_error "the postprocessor has not run"
 build_programs 1
 touch released_postprocessed
-wait_until $hang_timeout test -e reached_restored || report_setup_error "the job has not continued: $(tail -n 1 stderr)"
 wait_for_saved_count out 3
+touch has_saved
+wait_until $hang_timeout test -e reached_restored || report_setup_error "the job has not continued: $(tail -n 1 stderr)"
 build_program postprocess /1000
 touch released_restored
 wait "$job_pid"
