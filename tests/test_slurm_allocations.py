@@ -69,9 +69,11 @@ def test_request_that_can_never_start_is_reported(workspace, cluster):
 
 def test_successor_starts_before_the_allocation_ends(workspace, cluster):
     # Slurm's shortest limit is a minute, so squeue reports the end of the first job as imminent.
-    script = 'case "$*" in *--jobs=1) echo 1 0:03 ;; *) exec /usr/bin/squeue "$@" ;; esac'
-    directory = workspace.write_file("bin/squeue", f"#!/bin/sh\n{script}\n", 0o755).parent
+    # It replies once both workers have a member, since they start none after that end.
     hold_path, trace_path = workspace.write_file("hold", ""), workspace.write_file("trace", "")
+    reply = f"until test $(wc -l < {trace_path}) -ge 2; do sleep 0.1; done; echo 1 0:03"
+    script = f'case "$*" in *--jobs=1) {reply} ;; *) exec /usr/bin/squeue "$@" ;; esac'
+    directory = workspace.write_file("bin/squeue", f"#!/bin/sh\n{script}\n", 0o755).parent
     job = start_table(
         workspace,
         format_numbered_table(4),
