@@ -161,7 +161,7 @@ class Session:
             self.job.environment = dict(os.environ)
         is_empty = not self.must_start and not (self.output_directory / FIRST_CALL_FILE).exists()
         if is_empty and isinstance(self.job, LaunchedJob):
-            restore_stored_calls(self.client, self.job)
+            self.must_start = restore_stored_calls(self.client, self.job)
         shared_strings = list_strings(dict(self.shared or {}))
         job_state = JobState(
             self.job.working_directory,

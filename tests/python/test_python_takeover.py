@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from python_scripts import write_script
 from simulated_hosts import HOST_VARIABLE, HOSTS, ORIGIN, SimulatedHosts
 
@@ -134,6 +134,26 @@ def test_script_resumes_on_an_empty_disk_only_with_its_original_inputs(workspace
     process = script.start()
     script.hold_path.unlink(missing_ok=True)
     assert process.wait(60) == 0, process.log_path.read_text()
+    assert process.log_path.read_text() == "correct values\n"
+
+
+def test_script_with_other_inputs_does_not_replace_the_call_of_a_lost_directory(workspace, python):
+    script = HeldScript(workspace, python, "map")
+    script.start()
+    script.wait_for_held_unit()
+    (call_path,) = script.hosts.get_output_directory(ORIGIN).glob("calls/*.call")
+    original_call = call_path.read_bytes()
+    script.lose_origin()
+    # No master can then send its call.
+    script.hold_path.unlink()
+    wait_until(lambda: not script.hosts.find_processes(*HOSTS))
+
+    process = script.start(first_item=1100)
+    assert process.wait(DEFAULT_TIMEOUT) == 1
+    assert "had another input at index 0" in process.log_path.read_text()
+    assert call_path.read_bytes() == original_call
+    process = script.start()
+    assert process.wait(DEFAULT_TIMEOUT) == 0, process.log_path.read_text()
     assert process.log_path.read_text() == "correct values\n"
 
 

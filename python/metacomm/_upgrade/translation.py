@@ -25,6 +25,7 @@ from .conversion import (
     has_pickled_arguments,
 )
 
+RUN_FILE = "run_id.json"
 CONVERSION_FILE = "converted_calls"
 
 
@@ -78,12 +79,21 @@ class CallTranslator:
             )
 
 
-def restore_stored_calls(client: Client, job: LaunchedJob) -> None:
-    """After the loss of the directory, a script could write its first call again only in the current form."""
-    if "--config" in job.options:
-        job.restore_calls(job.options[job.options.index("--config") + 1])
-        if not client.send_request("needs_translation")[0]:
-            client.send_request("discard_unstarted_call")
+def restore_stored_calls(client: Client, job: LaunchedJob) -> bool:
+    """Returns whether the directory was lost, and the replicas have its run.
+
+    The script must then match their first call, since a master elsewhere may send its results at any time.
+    Otherwise the script writes that call again, which it can do only in the current form.
+    """
+    if "--config" not in job.options:
+        return False
+    run_path = job.output_directory / RUN_FILE
+    had_run = run_path.exists()
+    job.restore_calls(job.options[job.options.index("--config") + 1])
+    is_restored = run_path.exists() and not had_run
+    if not is_restored and not client.send_request("needs_translation")[0]:
+        client.send_request("discard_unstarted_call")
+    return is_restored
 
 
 def open_translator(client: Client, output_directory: Path, job: JobState) -> CallTranslator | None:
