@@ -500,8 +500,14 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     // Units that other sites cannot take come first, even if the site must then give back others.
     RangeSet available_units = restricted_units.Intersect(unleased_units).Subtract(candidate.excluded_units);
     if (available_units.empty()) available_units = SelectDueUnits(candidate, unleased_units);
-    const auto [count, is_short] = available_units.empty() ? candidate.CountMissing(autonomy, is_only_site)
-                                                           : std::pair(candidate.share, false);
+    auto [count, is_short] = available_units.empty() ? candidate.CountMissing(autonomy, is_only_site)
+                                                     : std::pair(candidate.share, false);
+    // The site would start its units of a lower priority whenever the next lease is late.
+    if (is_only_site && has_lower_priority_) {
+      const uint64_t target_count = std::min(candidate.share, candidate.forecast.CountNeededFor(autonomy));
+      if (candidate.unstarted_count < target_count - target_count / kStepCount)
+        count = std::max(count, target_count - candidate.unstarted_count);
+    }
     if (count == 0) continue;
     if (available_units.empty()) {
       available_units = unleased_units.Subtract(candidate.excluded_units);

@@ -38,7 +38,11 @@ class LeasePlanner {
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now, bool is_steady_state = false);
   // Precedes PlanLeases. The ClassPlanner leases and recalls `units`, so they get only copies here.
-  void SetClassifiedUnits(const RangeSet& units) { classified_units_ = units; }
+  // `has_lower_priority` is whether any of them has a lower priority than the units without a class.
+  void SetClassifiedUnits(const RangeSet& units, bool has_lower_priority) {
+    classified_units_ = units;
+    has_lower_priority_ = has_lower_priority;
+  }
   // For the ClassPlanner. `size_limit` is as in SitePlan.
   ClassPlanner::SiteEstimate EstimateSite(SiteIndex site, TimePoint now, uint64_t& size_limit) const;
   UnitCosts EstimateCosts(SiteIndex site) const;
@@ -96,6 +100,7 @@ class LeasePlanner {
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
   RangeSet classified_units_;
+  bool has_lower_priority_ = false;
   double window_scale_ = 1, finish_seconds_ = 0;
   // For the units that have not started, with their predicted durations; and for those that have.
   double work_seconds_ = INFINITY, drain_seconds_ = 0;

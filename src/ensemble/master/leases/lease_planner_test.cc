@@ -22,6 +22,26 @@ TEST(LeasePlannerTest, LeaseOnAnUnmeasuredPathGrowsWithTheWorkers) {
   EXPECT_GT(planner.PlanLeases({0, 1'000'000}, {}, 1h, now)[0].leased_units.size(), 1000);
 }
 
+TEST(LeasePlannerTest, OnlySiteGetsAllUnitsThatPrecedeThoseOfALowerPriority) {
+  for (const bool has_lower_priority : {false, true}) {
+    const SchedulerTimings timings;
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<SiteRecord> sites(1, SiteRecord(timings));
+    SiteRecord& site = sites[0];
+    site.session = SessionId{};
+    site.contact = SiteContact::kConnected;
+    site.contact_time = now;
+    site.max_worker_count = site.load.worker_count = site.load.usable_count = site.load.idle_count = 1;
+    site.load.input_capacity = 1 << 30;
+    DurationPredictor predictor(sites.size());
+    LeasePlanner planner(sites, predictor, timings, false);
+    planner.RecordInputs(1000, 8000, 100us);
+    planner.RecordExecutions(0, 10, 10s);
+    planner.SetClassifiedUnits(RangeSet::Of(10), has_lower_priority);
+    EXPECT_EQ(planner.PlanLeases({0, 10}, {}, 1h, now)[0].leased_units.size() == 10, has_lower_priority);
+  }
+}
+
 // Site 1 may get more units than it can start, if they turn out as long as those of site 0.
 TEST(LeasePlannerTest, SecondIdleSiteGetsNoCopyWhileTheFirstHasUnstartedUnits) {
   for (const LeaseState state : {LeaseState::kInTransit, LeaseState::kStarted}) {

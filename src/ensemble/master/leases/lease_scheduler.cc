@@ -600,7 +600,10 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
     sites_[plan.donor].RecallUnits(plan.recalled_units);
     health_check_units.push_back(std::move(plan.leased_units));
   }
-  planner_.SetClassifiedUnits(classes_.open_classes().units());
+  const UnitClassIndex& classes = classes_.open_classes();
+  planner_.SetClassifiedUnits(classes.units(), std::ranges::any_of(classes.classes(), [](const auto& entry) {
+                                return entry.first.priority < 0;
+                              }));
   std::vector<LeasePlanner::SitePlan> plans =
       planner_.PlanLeases(leasable_units, excluded_units,
                           is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
@@ -741,7 +744,11 @@ std::vector<RunningUnit> LeaseScheduler::ListRunningUnits(TimePoint now) const {
     for (const auto& [id, execution] : sites_[index].executions) {
       // What an unreachable site runs now is unknown.
       if (execution.units.empty() || sites_[index].contact != SiteContact::kConnected) continue;
-      units.push_back({execution.units.front(), static_cast<SiteIndex>(index), execution.host,
+      // A report also has the worker's earlier units whose results were not yet delivered.
+      const RangeSet open_units =
+          execution.units.size() > 1 ? SelectWithoutOutcome(log_, execution.units) : RangeSet();
+      units.push_back({(open_units.empty() ? execution.units : open_units).front(),
+                       static_cast<SiteIndex>(index), execution.host,
                        execution.checkpoint_progress + (now - execution.start_time)});
     }
   }
