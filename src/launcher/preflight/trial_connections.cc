@@ -27,7 +27,9 @@ std::vector<std::string> TrialConnections::ListProblems() const {
     const SiteConfig& dialing = config_.sites[link.dialing_site];
     const SiteConfig& listening = config_.sites[link.listening_site];
     if (dialing.launcher == LauncherKind::kManual || listening.launcher == LauncherKind::kManual) continue;
-    if (links_.contains({listening.name, dialing.name})) continue;
+    // The report of one end may lag that of the other by seconds.
+    if (links_.contains({listening.name, dialing.name}) || links_.contains({dialing.name, listening.name}))
+      continue;
     problems.push_back(fmt::format(
         "the gateways of site {} have not reached those of site {}{}", dialing.name, listening.name,
         listening.first_port == 0 ? "" : fmt::format(" (ports from {})", listening.first_port)));

@@ -25,7 +25,7 @@ class TrialConnections {
  private:
   const Config config_;
   const SiteIndex trial_site_;
-  std::set<std::pair<std::string, std::string>> links_;  // The names of the listening and the dialing site.
+  std::set<std::pair<std::string, std::string>> links_;  // The names of the reporting site and its peer.
   std::set<std::pair<std::string, uint32_t>> gateways_;  // The name of the site, and the index.
   std::set<std::string> worker_hosts_;
   std::set<Rank> started_ranks_;
