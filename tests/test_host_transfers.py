@@ -142,8 +142,8 @@ until [ $(ls {workspace.directory}/ready | wc -l) -ge 5 ]; do sleep 0.1; done"""
         other_sites=[{"name": "home", "workers": 0}],
         master_site="home",
         reissue_timeout="10s",
-        # At this bandwidth the files take 77 s, so the fault strikes during their transfer.
-        links=[{"sites": ["home", "away"], "emulate": {"bandwidth": "2Mbit/s"}}],
+        # At this bandwidth the files take 38 s, so the fault strikes during their transfer.
+        links=[{"sites": ["home", "away"], "emulate": {"bandwidth": "4Mbit/s"}}],
         ignored_paths=["ready"],
     )
     job = hosts.start()

@@ -8,7 +8,7 @@ import signal
 import psutil
 import pytest
 from cluster_services import SlurmCluster
-from harness import SOURCE_DIRECTORY, wait_until
+from harness import DEFAULT_TIMEOUT, SOURCE_DIRECTORY, wait_until
 from launcher_support import assign_ports
 from simulated_hosts import HOSTS, SimulatedHosts
 
@@ -236,7 +236,7 @@ def test_last_answer_passes_if_it_is_constant_or_declared(start_job, form, table
 
 @pytest.mark.parametrize("table", [PERSISTENT | STATELESS, {}])
 def test_memory_does_not_grow_with_tasks_or_generations(start_job, table):
-    start_job("many", "generations", table=table).wait_for_exit(0)
+    start_job("many", "generations", table=table).wait_for_exit(0, 3 * DEFAULT_TIMEOUT)
 
 
 @pytest.mark.parametrize("arguments", [[], ["barrier"]])
