@@ -187,3 +187,21 @@ At ae56b4e, all 38 seeded bugs and all 124 disabled rules were detected, two of 
 | The cases of second executions | The second site had no member to finish during the cut. | Its second member waits for the cut. |
 | A takeover at the second site | The test took a result that the follower had synced, but not seen committed, for one that is given up. | It compares with the final results. |
 | Any test with ports | A job whose hosts were killed lost its reservations to a concurrent test. | Each pytest worker has a network namespace. |
+
+## Failures that repetition under a stalling disk has found
+
+About 1,900 runs of end-to-end tests, at a load average of 150 to 360 on 32 cores, with a library that held every `fsync` for up to 5 s in each 20 s.
+
+| Failure | Cause |
+|---|---|
+| A drained site had saved 13 of 14 units | The product. The status divided the durable total among the sites by counts that included unsynced results. No result was lost. |
+| A script with other rows got another refusal after the loss of its directory | The product. It could overwrite the call that the master had just sent, and then pair its rows with the results of others. The restored call now stays. A first fix, which only compared the file once more, failed again within three runs. |
+| Priority -1 started before priority 0, in 9 of 33 runs | The product. Units without a class were leased just in time, and the others at once. Afterwards, 0 of 24. |
+| The status listed a saved unit as running | The product. An execution's report includes earlier units whose results are undelivered. |
+| `FileNotFoundError` in the clean-up of any test | psutil 5.9 raises it if `/proc/PID` outlasts its files. |
+| No host of the tree had a child | The job ended before the search. The link is now slow until the fault. |
+| A takeover came between the kills of several hosts | They are now frozen in one step. |
+
+Three causes remain. A sync that takes more than 2.5 s moves the master in the tests with `reissue_timeout = "3s"`, and a few of them
+name its host. A refused worker that needs more than 2 s to exit counts as started, so `metacomm worker` restarts it for ever. And
+`syncfs`, which 64 or more shared files take, waits for the writes of every process on that file system.
