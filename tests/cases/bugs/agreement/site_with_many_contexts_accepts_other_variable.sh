@@ -15,7 +15,7 @@ write_table 400
 export RAIN_SCALE=10 SLOT=0
 write_local_site 1
 sed -i '1i live_variables = ["SLOT", "RAIN_SCALE"]' sites.toml
-start_job --config sites.toml --table table.csv -- sh model.sh {x}
+job_timeout=$((3 * hang_timeout)) start_job --config sites.toml --table table.csv -- sh model.sh {x}
 add_worker() { SLOT=$1 metacomm worker --job out --site home --count 1 -- $(cat out/table_program) > worker.log 2>&1 & }
 wait_for_slot() { wait_until $hang_timeout test -e started/$1 || report_setup_error "worker $1 has started no member: $(cat worker.log)"; }
 wait_for_slot 0
