@@ -20,6 +20,17 @@ std::vector<pid_t> ListChildren() {
   return {std::istream_iterator<pid_t>(children), std::istream_iterator<pid_t>()};
 }
 
+void WaitForReapers() {
+  const TimePoint deadline = GetMonotonicTime() + 5s;
+  for (const pid_t child : ListChildren()) {
+    std::string name;
+    std::getline(std::ifstream("/proc/" + std::to_string(child) + "/comm"), name);
+    if (name != kReaperName) continue;
+    while (waitpid(child, nullptr, WNOHANG) == 0 && GetMonotonicTime() < deadline)
+      std::this_thread::sleep_for(1ms);
+  }
+}
+
 void KillChildren(bool (*is_spared)(pid_t)) {
   // A process in uninterruptible sleep must not block the caller for ever.
   const TimePoint deadline = GetMonotonicTime() + 5s;

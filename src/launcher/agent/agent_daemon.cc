@@ -131,6 +131,7 @@ class AgentDaemon {
     agent_.reset();
     for (auto& [directory, thread] : supervisor_threads_) thread.signals.has_stopped = true;
     supervisor_threads_.clear();
+    WaitForReapers();
     KillChildren(IsDaemonProcess);
     std::error_code ignored;  // Agents on a shared file system remove the same directory.
     if (removes_directory_) std::filesystem::remove_all(directory_, ignored);

@@ -228,7 +228,7 @@ std::vector<pid_t> ListDescendantsWithHandler(int signal_number) {
 void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
   // The agent kills the process group of a worker that has exited.
   setpgid(0, 0);
-  prctl(PR_SET_NAME, "metacomm-reaper");
+  prctl(PR_SET_NAME, kReaperName);
   for (int& descriptor : descriptors) descriptor = fcntl(descriptor, F_DUPFD, kSocketDescriptor + 1);
   for (size_t index = 0; index < descriptors.size(); ++index)
     dup2(descriptors[index], STDOUT_FILENO + static_cast<int>(index));
