@@ -32,7 +32,7 @@ Expected failures are not counted.
 | After the first pass | Stall | 3 of 389 |
 | Their controls | Stall | 0 of 389 |
 | After the second pass | 14 at once on 3 cores | 1 of 387 (two need four cores) |
-| Cases and controls | Stall, 28 at once on 4 cores | HARD |
+| Cases and controls | Stall, 28 at once on 4 cores | 3 of 778, each fixed afterwards |
 | `preflight_ignores_failed_sample` | 16 at once on 1 core | Old 32 of 32, new 0 of 32 |
 
 `preflight` awaits its sample only if that takes under a tenth of `--wait`, and says so otherwise. The case had left a member 125 ms.
@@ -43,6 +43,7 @@ Expected failures are not counted.
 |---|---|---|
 | A retried unit was never leased while all workers ran an overdue unit or its copy | 19 of 24 runs with the stall | 0 of 6 |
 | Frequent checkpoints reset the age from which the first units' time is assumed, so a unit stayed in a busy site's queue while another site idled | 7 of 40 runs with delayed workers | 0 of 40 |
+| An exiting agent killed a reaper that was still removing the copy of a shared input from the scratch directory. It now waits up to 5 s | 8 of 24 runs with the stall on one core | 0 of 24 |
 
 ## What failed
 
