@@ -55,3 +55,11 @@ Each rewritten assertion was run against a build with its bug. Two first attempt
 
 Waiting for the checkpoints of `one_missed_checkpoint_stalls_job` still failed in 4 of 6 runs with the stall: a host of 6 s could end before its
 member began. Now only the host that misses its checkpoint reaches its limit, and the others get SIGTERM (0 of 11).
+
+## The other six directories
+
+476 deadlines in 319 files became `hang_timeout`, and about 80 cases got barriers or other changes by hand. With a stall of 7 s in each 37 s
+or 16 s, `mpi`, `python`, `results` and `tables` then had no failure in 860 runs. `takeover` and `revisions` had 3, 10 and 2 in three passes of
+364 runs, which were fixed. Most came from a stall beyond a `reissue_timeout` of 3 to 5 s, which deposes the master. Two were faults of the product:
+[a takeover of a copy](bugs/takeover/takeover_of_copy_replaces_original_results.md), and an input request that delayed a takeover by 120 s.
+Slowing members until each site has started one did not give each site a saved result.
