@@ -9,6 +9,7 @@ from launcher_support import reserve_ports
 from random_studies import RandomStudy, compare_with_reference, run_reference
 from simulated_hosts import HOSTS, MOCK_SSH
 from site_campaign import LONG_TIMEOUT, ROW_COUNT, SITES, Campaign, find_voter, read_results
+from study_file_support import list_cells, start_study, write_study
 
 
 @pytest.fixture
@@ -212,6 +213,56 @@ def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campa
     (copy,) = (job.output_directory / "given-up").iterdir()
     assert set((copy / "units.txt").read_text().split()) >= set(given_up_results)
     assert read_results(Job(job.workspace, copy, None)).items() >= given_up_results.items()
+
+
+def test_takeover_saves_no_result_of_a_unit_that_only_the_old_master_has_added(campaign):
+    """Both masters add units for rows of `second`, with the same ids and other inputs."""
+    workspace = campaign.workspace
+    gates = {site: workspace.write_file(f"gate-{site}", "").open() for site in SITES[:2]}
+    for gate in gates.values():
+        fcntl.flock(gate, fcntl.LOCK_EX)
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "first"
+        command = ["flock", "--shared", "{campaign.gate.name}", "echo", "{{x}}"]
+        output_column = ["y=-,shape=scalar,type=int32"]
+        [[stage]]
+        name = "second"
+        command = ["sh", "-c", "flock --shared {workspace.directory}/gate-$METACOMM_SITE echo {{first.y}}"]
+        output_column = ["y=-,shape=scalar,type=int32"]
+        """
+    values = [str(row) for row in range(12)]
+    write_study(workspace, text, "x\n" + "\n".join(values) + "\n")
+    job = campaign.job = start_study(workspace, configuration=campaign.write_configuration(SITES[:2]))
+
+    def wait_for_unit(view, stage, site):
+        expected_items = {"stage": stage, "site": site}.items()
+        view.wait_for_status(
+            lambda status: any(expected_items <= unit.items() for unit in status["running_units"]),
+            LONG_TIMEOUT,
+        )
+
+    campaign.wait_for_takeover_availability()
+    follower = campaign.observe_site("legacy")
+    wait_for_unit(follower, "first", "home")
+    expected_items = {"ineligibility": "", "is_copy_current": True}.items()
+    follower.wait_for_status(lambda status: expected_items <= status["takeover"].items(), LONG_TIMEOUT)
+    campaign.inject_fault("cut", action="cut", site="home")
+    campaign.open_gate()
+    wait_for_unit(job, "second", "home")
+    arguments = ["takeover", follower.output_directory, "--yes"]
+    wait_until(
+        lambda: workspace.run_metacomm(*arguments, expected_status=None, timeout=LONG_TIMEOUT).returncode == 0
+    )
+    wait_for_unit(follower, "second", "legacy")
+    campaign.end_fault("cut")
+    campaign.wait_for_status(lambda status: status["master_site"] == "legacy")
+    gates["home"].close()
+    campaign.wait_for_status(lambda status: status["stages"] and status["stages"][1]["saved_count"] > 0)
+    gates["legacy"].close()
+    job.wait_for_exit(timeout=LONG_TIMEOUT)
+    assert list_cells(job, "second", "y") == values
 
 
 @pytest.mark.parametrize("site_count", [2, 3])

@@ -123,10 +123,11 @@ std::string ExperimentGuard::GetResumeWarning() {
 }
 
 // Spools may have results of a history that this log lacks, as after the restoration of a backup. Their units
-// may have had other inputs, unless the log has recorded them.
+// may have had other inputs, unless the log has recorded them. `metacomm takeover` also gives up records, and
+// its master may die before this point, so every later master begins such a generation.
 void ExperimentGuard::BeginLaunchGeneration() {
   const LogState& state = log_.state();
-  if (state.FindLaunchGeneration() == nullptr) {
+  if (state.FindLaunchGeneration() == nullptr || state.takeover_count > 0) {
     const uint64_t unit_count = state.job ? state.job->unit_count : 0;
     RangeSet units(unit_count, INT64_MAX);
     // Release 0.1.0 has recorded neither fingerprints nor inputs.

@@ -298,8 +298,14 @@ bool Leadership::IsDrained(HolderIndex index) const {
 
 // Sites compute without a master, so a long wait costs less than a move at every short cut.
 bool Leadership::MaySiteLead(const HolderReport& holder) const {
-  return IsAtMasterSite(holder.index) ||
-         (sites().HasVotePerSite() && holder.has_site_timed_out && !own_.needs_origin_site);
+  if (IsAtMasterSite(holder.index)) return true;
+  if (!holder.has_site_timed_out || own_.needs_origin_site) return false;
+  if (sites().HasVotePerSite()) return true;
+  // A following site still needs the pre-votes of the master's site, whose holders lack the master's files
+  // after a reboot of them all.
+  return sites().HasFollowingSite() && std::ranges::none_of(GetHolders(), [this](const auto& entry) {
+           return IsAtMasterSite(entry.first) && entry.second->ineligibility.empty();
+         });
 }
 
 const HolderReport* Leadership::FindSuccessor() const {

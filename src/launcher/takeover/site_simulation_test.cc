@@ -473,6 +473,23 @@ TEST(SiteSimulationTest, FollowingSiteNeitherDelaysNorReplacesTheMaster) {
   });
 }
 
+TEST(SiteSimulationTest, FollowingSiteRunsTheMasterIfNoRebootedVoterCan) {
+  ForEachSeed(2, 5, [](SiteSimulation& simulation) {
+    for (HolderIndex index = 0; index < kSimulatedHolderCount; ++index)
+      simulation.GetLeadership(index).SetDrainedSites({0});
+    simulation.RunFor(1s);
+    simulation.CheckRecovery(kHolderTimeout);
+    ASSERT_EQ(simulation.GetMasterSite(), 1);
+    simulation.KillSite(1);
+    simulation.Heal();
+    for (HolderIndex index = 1; index < kSimulatedHolderCount; index += 2)
+      simulation.GetLeadership(index).SetIneligibility("the master's files have not arrived yet");
+    simulation.CheckRecovery(3 * kSiteTimeout);
+    EXPECT_EQ(simulation.GetMasterSite(), 0);
+    EXPECT_EQ(simulation.discard_count, 0);
+  });
+}
+
 TEST(SiteSimulationTest, TakeoverBeginsALineageThatTheReturningSiteAdopts) {
   ForEachSeed(2, 30, [](SiteSimulation& simulation) {
     for (int round = 0; round < 2 && !testing::Test::HasFailure(); ++round) {
