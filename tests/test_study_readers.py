@@ -1,9 +1,10 @@
 """The option --stage of the commands that read or steer a study."""
 
+import fcntl
 import json
 
 import xarray
-from study_file_support import list_cells, prepare_failing_study, run_study
+from study_file_support import list_cells, prepare_failing_study, run_study, start_study, write_study
 
 
 def test_commands_take_the_rows_of_a_stage(workspace):
@@ -63,3 +64,29 @@ def test_stage_of_a_table_run_is_refused(workspace):
     assert (
         "is no study" in workspace.run_metacomm("export", "output", "--stage", "a", expected_status=2).stderr
     )
+
+
+def test_row_that_a_provisional_result_skips_is_provisional(workspace):
+    gate = workspace.write_file("gate", "").open()
+    fcntl.flock(gate, fcntl.LOCK_EX)
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        command = ["sh", "-c", "echo {{x}} | tee data"]
+        output_column = ["peak=-,shape=scalar"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "read"
+        where = ["x>1"]
+        highest = {{ count = 1, by = ["make.peak"] }}
+        command = ["flock", "--shared", "{gate.name}", "cat", "{{make.data}}"]
+        """
+    write_study(workspace, text)
+    job = start_study(workspace)
+    job.wait_for_status(lambda status: any(unit["stage"] == "read" for unit in status["running_units"]))
+    assert list_cells(job, "read", "status") == ["skipped", "provisional"]
+    assert list_cells(job, "read", "x", "--status", "skipped") == ["1"]
+    gate.close()
+    job.wait_for_exit()
+    assert list_cells(job, "read", "status") == ["skipped", "skipped", "saved"]

@@ -31,6 +31,11 @@ RowState StudyState::GetRowState(MemberId member) const {
                                                                                               : state;
 }
 
+bool StudyState::IsProvisionallySkipped(MemberId member) const {
+  return GetRowState(member) == RowState::kSkipped &&
+         implementation_->is_provisional[member.stage_index][member.index];
+}
+
 std::optional<uint64_t> StudyState::FindUnit(MemberId member) const {
   const MemberTracker::Member& entry = implementation_->planner.members().GetMember(member);
   if (entry.unit_id == kNoUnit || entry.state == MemberState::kWaiting ||

@@ -34,6 +34,8 @@ class StudyState {
   StudyState(const StudyDefinition& study, const ResultReader& reader);
 
   RowState GetRowState(MemberId member) const;
+  // Whether a skipped member may still run, because its condition or selection has read a provisional result.
+  bool IsProvisionallySkipped(MemberId member) const;
   // Returns the unit of a provisional, saved or failed member, or of a ready one that the master has added.
   std::optional<uint64_t> FindUnit(MemberId member) const;
   // Also for replaced units. Returns nullopt for a fold.

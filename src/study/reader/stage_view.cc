@@ -47,7 +47,8 @@ std::shared_ptr<const StageView> StudySnapshot::MakeStageView(uint32_t stage_ind
   for (uint32_t index = 0; index < stage.unit_count(); ++index) {
     const RowState state = state_.GetRowState({stage_index, index});
     if (state == RowState::kWaiting || state == RowState::kReady) continue;
-    if (state == RowState::kProvisional) view->provisional_units.Insert(index);
+    if (state == RowState::kProvisional || state_.IsProvisionallySkipped({stage_index, index}))
+      view->provisional_units.Insert(index);
     if (state == RowState::kBlocked) {
       view->blocked_units.Insert(index);
     } else if (const auto unit_id =
