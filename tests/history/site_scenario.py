@@ -35,6 +35,8 @@ OPERATION_NAMES = ["pause_job", "drain_site", "retry_units", "append_rows", "can
 
 
 class SiteScenario:
+    sites, fault_names, operation_names = SITES, FAULT_NAMES, OPERATION_NAMES
+
     def __init__(self, workspace, seed, step_count, is_study):
         self.workspace, self.step_count, self.random = workspace, step_count, random.Random(seed)
         self.campaign = Campaign(workspace)
@@ -48,10 +50,14 @@ class SiteScenario:
         self.study = None
         self.holders = []
         self.is_paused = False
-        self.campaign.write_configuration(has_ssh=self.random.random() < 0.5, site_takeover_timeout="4s")
+        self.write_job(seed, is_study)
+
+    def write_job(self, seed, is_study):
+        workspace, has_ssh = self.workspace, self.random.random() < 0.5
+        self.campaign.write_configuration(self.sites, has_ssh=has_ssh, site_takeover_timeout="4s")
         if is_study:
             self.study = RandomStudy(
-                workspace, seed, 12 * step_count, stores=["master", "temporary"], delay=0.7
+                workspace, seed, 12 * self.step_count, stores=["master", "temporary"], delay=0.7
             )
             self.arguments = ["--study", "study.toml"]
             return
@@ -166,22 +172,30 @@ class SiteScenario:
         )
         return exit_status
 
+    def find_holder(self, site):
+        return find_voter({"takeover": {"holders": self.holders}}, site)
+
+    def read_results(self, holder):
+        if self.study:
+            return
+        reader = {"host": holder["host"], "site": holder["site"], "start_time": time.monotonic()}
+        exit_status, output = self.run_at_holder(holder, "export")
+        if exit_status == 0:
+            rows = csv.DictReader(io.StringIO(output))
+            results = {row["row"]: row["stdout"] for row in rows if row["stdout"]}
+            self.record_event("read", results=results, **reader)
+        elif exit_status:
+            self.record_event("read_error", output=output, **reader)
+
     def run_client(self, site):
         """Reads and steers at the voter of `site`, as of the last time that all sites had one."""
         while not self.is_finished.wait(1):
-            holder = find_voter({"takeover": {"holders": self.holders}}, site)
-            if not self.study:
-                exit_status, output = self.run_at_holder(holder, "export")
-                if exit_status == 0:
-                    rows = csv.DictReader(io.StringIO(output))
-                    results = {row["row"]: row["stdout"] for row in rows if row["stdout"]}
-                    self.record_event("read", host=holder["host"], results=results)
-                elif exit_status:
-                    self.record_event("read_error", host=holder["host"], output=output)
+            holder = self.find_holder(site)
+            self.read_results(holder)
             self.run_command(holder, "exclude", f"unused{next(self.numbers)}")
 
     def choose_voter(self):
-        return find_voter({"takeover": {"holders": self.holders}}, self.random.choice(SITES))
+        return self.find_holder(self.random.choice(SITES))
 
     def choose_site(self, status):
         return status["master_site"] if self.random.random() < 0.6 else self.random.choice(SITES)
@@ -207,7 +221,7 @@ class SiteScenario:
         site = self.random.choice([site for site in SITES[1:] if site != down_site])
         view = self.campaign.job if down_site != "home" else None
         if not view:
-            index = find_voter({"takeover": {"holders": self.holders}}, site)["index"]
+            index = self.find_holder(site)["index"]
             directory = next(self.output_directory.glob(f"testbed/sites/{site}/*/holders/{index - 1}"))
             view = Job(self.workspace, directory, None)
         counts = []
@@ -350,7 +364,7 @@ class SiteScenario:
     def run_steps(self):
         choose = self.random.choice
         for operation, fault in [
-            (choose(OPERATION_NAMES), choose(FAULT_NAMES)) for _ in range(self.step_count)
+            (choose(self.operation_names), choose(self.fault_names)) for _ in range(self.step_count)
         ]:
             self.is_paused = False
             if not (status := self.wait_for_all_copies()):
@@ -379,7 +393,7 @@ class SiteScenario:
     def record_history(self):
         self.campaign.job = self.start_launcher()
         self.wait_for_all_voters()
-        clients = [threading.Thread(target=self.run_client, args=[site]) for site in SITES]
+        clients = [threading.Thread(target=self.run_client, args=[site]) for site in self.sites]
         for client in clients:
             client.start()
         try:
@@ -389,6 +403,10 @@ class SiteScenario:
             for client in clients:
                 client.join()
         self.finish_job()
+        self.record_final_state()
+        return History(self.history_directory)
+
+    def record_final_state(self):
         job = self.campaign.job
         final = {"results": {}, "executions": [], "excluded_hosts": job.get_status()["excluded_hosts"]}
         if self.study:
@@ -400,4 +418,3 @@ class SiteScenario:
             final["executions"] = (self.workspace.directory / "executions.txt").read_text().splitlines()
         job.verify_results()
         self.record_event("final", row_count=self.row_count, **final)
-        return History(self.history_directory)
