@@ -12,9 +12,11 @@ for ((row = 1; row <= row_count; ++row)); do echo 1 > rain/$row.txt; done
 hold_units
 echo "$(format_hold_loop '$1 -gt 20')"'; [ $1 -gt 30 ] || sleep 0.3; echo $(($1 * $(cat "$2"))) > flow.txt' > run.sh
 write_table "$row_count"
-run_arguments=(--workers 2 --table table.csv --output-column flow=flow.txt --discard-stdout)
+printf 'order = "id"\n[[site]]\nname = "home"\nworkers = 2\n' > sites.toml  # The held members must not start early.
+run_arguments=(--config sites.toml --table table.csv --output-column flow=flow.txt --discard-stdout)
 [ -z "${CONTROL:-}" ] || run_arguments+=(--input 'rain/{x}.txt:rain.txt')
 run_arguments+=(-- sh -e run.sh {x} "$([ -n "${CONTROL:-}" ] && echo rain.txt || echo 'rain/{x}.txt')")
+hang_timeout=600  # The control has 3,000 members.
 timeout -k 5 $hang_timeout metacomm run --quiet --output out "${run_arguments[@]}" 2> stderr &
 run_pid=$!
 wait_for_saved_count out 16

@@ -8,6 +8,7 @@ source "$library_directory/held_units.sh"
 # write_sites NAME WORKER_COUNT...
 write_sites() {
   echo 'reissue_timeout = "1000s"' > sites.toml  # The paused master must not be restarted.
+  echo 'order = "id"' >> sites.toml  # The held members must not start early.
   printf '[[site]]\nname = "%s"\nworkers = %d\n' home 0 "$@" >> sites.toml
 }
 { echo x; seq 200; } > table.csv

@@ -21,7 +21,7 @@ SCRIPT
 chmod +x member.sh
 hold_units
 program=("$work_directory/member.sh" '{x}')
-write_settings
+write_settings 'order = "id"'  # The held members must not start early.
 add_ssh_site a 9000 127.0.0.{2..4}
 start_run 127.0.0.1 --table "$work_directory/rows.csv"
 wait_for_takeover_availability 127.0.0.1
