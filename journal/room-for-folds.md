@@ -3,13 +3,15 @@
 ## Problem
 
 A store of 520 kB, four times its partial, stopped a study on a slow machine: it held 34 fields of 12.3 kB, and the fold that would have released them needed more than the
-remaining 102 kB. The members' limit was three quarters of the store, or 31 fields. Reading the planner gave three ways past that limit. Which of them that run took is unknown.
+remaining 102 kB. The members' limit was three quarters of the store, or 31 fields. There were four ways past that limit. That run probably took the last: it saved 37 members in its first second,
+which is the limit plus two for each worker.
 
 | Way | Why it needs a slow master |
 |---|---|
 | When no unit has started, a site may use half of its remaining room. | That also held while a fold was added and not yet started. |
 | When no unit is open, the planner admits units into the headroom. | Members are planned before folds, so that also held in the step between a transfer and the next fold. |
 | Two units for each worker wait beyond the limit. | A site learns that its results are saved before it learns its new room, and then starts them. |
+| The step that learns a stage's size admitted its members before the fold planner had an estimate of a partial. | The same |
 
 ## Options
 
@@ -21,8 +23,8 @@ remaining 102 kB. The members' limit was three quarters of the store, or 31 fiel
 | Send a refused partial in the fold's result | Not built. It needs no room at all, but a second form of partial in the ledger, the log and the readers. |
 | Let the gateway refuse members' writes near the end of the store | Not built. It discards finished members. It alone would cover a stage's first members, whose size is unknown. |
 
-`StudyPlacementTest.StoreOfFourPartialsAlwaysHasRoomForAFold` delays the planner by up to 0.4 s. With the three ways open, one of its 60 seeds leaves too little room, and now none does.
-Its first version also counted the site's earlier partial, and failed in 8 of 120 seeds with the new rule. That was the wrong property: such a site sends its partial, and then has room.
+`StudyPlacementTest.StoreOfFourPartialsAlwaysHasRoomForAFold` delays the planner by up to 0.4 s. Reading had found only the first three ways. With those closed, one of its 60 seeds
+still left too little room, which showed the fourth. The test counts only fields: a site whose earlier partial is in the way sends it, and then has room.
 
 ## Stores that slow a study down
 

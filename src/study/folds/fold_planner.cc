@@ -112,6 +112,12 @@ class FoldPlanner::SummaryPlanner {
     partial_member_count_ = std::max(partial_member_count_, ledger.partials().at(unit_id).members.size());
   }
 
+  // The store budget needs the size before the next Plan.
+  void SetMember(uint64_t member_index, const SummaryMember& member) {
+    member_size_ = std::max(member_size_, member.size);
+    ledger.SetMember(member_index, member);
+  }
+
   void HandleLoss(uint64_t unit_id) {
     if (ledger.HasUnit(unit_id)) ledger.DiscardUnit(unit_id);
     for (auto& [site, queue] : sites_) queue.floor.HandleLoss(unit_id);
@@ -233,7 +239,6 @@ class FoldPlanner::SummaryPlanner {
     };
     group.waiting_members.ForEach([&](uint64_t member_index) {
       const SummaryMember& member = ledger.GetMember(member_index);
-      member_size_ = std::max(member_size_, member.size);
       find_batch(member.site, member.size).members.Insert(member_index);
     });
     for (const uint64_t partial_id : group.maximum_unit_ids) {
@@ -477,7 +482,7 @@ FoldPlanner::FoldPlanner(std::vector<FoldedSummary> summaries, const std::vector
 FoldPlanner::~FoldPlanner() = default;
 
 void FoldPlanner::SetMember(size_t summary_index, uint64_t member_index, const SummaryMember& member) {
-  summaries_[summary_index]->ledger.SetMember(member_index, member);
+  summaries_[summary_index]->SetMember(member_index, member);
 }
 
 void FoldPlanner::HandleResult(uint64_t unit_id, const FoldOutcome& outcome) {

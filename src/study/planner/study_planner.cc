@@ -797,8 +797,7 @@ std::string StudyPlanner::DescribeUnstorableUnits() const {
       units.Erase(waiting_units);
       description = fmt::format(
           "row {} of stage {} fits only the hosts of sites whose stores have no room for it, and nothing can "
-          "be "
-          "released; resume the run with a larger store_size",
+          "be released; resume the run with a larger store_size",
           unit_members_[waiting_units.front()].index, graph_.GetStage(index).name);
     }
     if (!units.empty()) return {};
