@@ -26,6 +26,9 @@ which is the limit plus two for each worker.
 `StudyPlacementTest.StoreOfFourPartialsAlwaysHasRoomForAFold` delays the planner by up to 0.4 s. Reading had found only the first three ways. With those closed, one of its 60 seeds
 still left too little room, which showed the fourth. The test counts only fields: a site whose earlier partial is in the way sends it, and then has room.
 
+Of 600 further seeds, 8 still leave too little room: 110, 200, 300, 320, 440, 530, 550 and 650. All have two stages that store fields, members of about 50 ms, and a delayed planner. Probably
+each stage's open units fit by themselves, and a site with an outdated limit starts both queues. That is not fixed.
+
 ## Stores that slow a study down
 
 A study of 200 rows in three stores of 1.5 MB had been thought too large for them, because it saved a row every few seconds. Given time, it completed in those stores, after a retry of lost fields. Beyond
