@@ -174,6 +174,8 @@ def run_reissue_scenario(workspace, client, seed, duration, is_stateless=True):
         workspace,
         generator,
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
+        # Random kills can hit one rank three times before it makes progress, which would rightly end the job.
+        max_attempts=100,
         mpi_reissue=table,
     )
     injector = FaultInjector(
