@@ -196,7 +196,7 @@ About 1,900 runs of end-to-end tests, at a load average of 150 to 360 on 32 core
 |---|---|
 | A drained site had saved 13 of 14 units | The product. The status divided the durable total among the sites by counts that included unsynced results. No result was lost. |
 | A script with other rows got another refusal after the loss of its directory | The product. It could overwrite the call that the master had just sent, and then pair its rows with the results of others. The restored call now stays. A first fix, which only compared the file once more, failed again within three runs. |
-| Priority -1 started before priority 0, in 9 of 33 runs | The product. Units without a class were leased just in time, and the others at once. Afterwards, 0 of 24. |
+| Priority -1 started before priority 0, in 9 of 40 runs | The product. Units without a class were leased just in time, and the others at once. Afterwards, 0 of 36, at a lower load. |
 | The status listed a saved unit as running | The product. An execution's report includes earlier units whose results are undelivered. |
 | `FileNotFoundError` in the clean-up of any test | psutil 5.9 raises it if `/proc/PID` outlasts its files. |
 | No host of the tree had a child | The job ended before the search. The link is now slow until the fault. |
