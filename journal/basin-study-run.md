@@ -9,6 +9,9 @@ members a second. Its three stores need disks of their own.
 [The commands](../docs/benchmarks.md#the-basin-study) are in the manual. The two runs took 90 core-hours on 37 virtual machines, whose traffic passes through tunnels
 on their own cores, and whose processors differ by up to a factor of two. Each figure is from one run.
 
+A second series asks what only that size shows of the whole target, with GPUs and members on several nodes: how much of the cores' time is lost in the gateways and
+their stores, which the simulation lacks, and whether the scheduling changes that gain in a simulation of 32 hosts also do on 640.
+
 ## What is scaled
 
 | | The target | Here |

@@ -69,6 +69,11 @@ def record_worker_pids(events_path: Path) -> None:
         known_pids = set().union(*host_pids.values())
 
 
+def get_first_time_limit(host: str, time_limit: float) -> float:
+    """The allocations have begun at different times before the job."""
+    return time_limit * random.Random(host).uniform(0.3, 1)
+
+
 def run_host(
     arguments: argparse.Namespace, index: int, death_times: list[float], is_stopped: threading.Event
 ) -> None:
@@ -76,8 +81,7 @@ def run_host(
     host = f"{arguments.name}-{index}"
     command = [arguments.metacomm, "worker", "--job", arguments.job, "--site", arguments.site]
     command += ["--host", host, "--count", str(arguments.workers), "--directory", arguments.directory / host]
-    # The allocations have begun at different times before the job.
-    limit_seconds = arguments.time_limit * random.Random(host).uniform(0.3, 1)
+    limit_seconds = get_first_time_limit(host, arguments.time_limit)
     while not is_stopped.is_set():
         process = subprocess.Popen([*command, f"--time-limit={limit_seconds:.3f}s", "--", *arguments.program])
         start_time = time.time()

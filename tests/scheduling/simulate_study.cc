@@ -29,6 +29,8 @@ ModelFile ReadModelFile(std::istream& input) {
       SiteShape& site = shape.sites.emplace_back();
       input >> file.site_names.emplace_back() >> site.worker_count >> site.host_size.core_count >>
           site.host_size.gpu_count >> site.slowdown >> site.hosts_per_allocation;
+    } else if (keyword == "memory") {
+      input >> shape.sites.back().host_size.memory_size;
     } else if (keyword == "link") {
       input >> shape.sites.back().bytes_per_second >> shape.sites.back().delay;
     } else if (keyword == "allocation") {

@@ -20,10 +20,14 @@ OUTAGE_SHARE, OUTAGE_START_SHARES = 1 / 21, {"legacy": 0.25, "arm": 0.5, "home":
 
 
 def make_plan(options: argparse.Namespace) -> Plan:
-    roles = [("home", "master", 0)] + [(site, "gateway", 0) for site in SITE_NAMES]
-    for site, host_count in zip(SITE_NAMES, options.hosts, strict=True):
+    from ..sites import SITES
+
+    roles = [("home", "master", 0, 0)] + [(site, "gateway", 0, 0) for site in SITE_NAMES]
+    for site, host_count in zip(SITES, options.hosts, strict=True):
         count = math.ceil(host_count / options.hosts_per_machine)
-        roles += [(site, "hosts", (host_count + index) // count) for index in range(count)]
+        roles += [
+            (site.name, "hosts", (host_count + index) // count, site.gpu_count) for index in range(count)
+        ]
     names = (options.name_format.format(options.first_index + index) for index in range(len(roles)))
     machines = [Machine(name, *role) for name, role in zip(names, roles, strict=True)]
     generator, seconds = random.Random(options.seed), options.seconds
@@ -40,12 +44,11 @@ def prepare_run(options: argparse.Namespace) -> int:
 
     directory, plan = options.directory, make_plan(options)
     directory.mkdir(parents=True)
-    plan.save(directory)
     basin = generate_basin(plan)
+    plan.store_size = round(count_output_bytes(basin) * options.store_share / len(SITE_NAMES))
+    plan.save(directory)
     write_study(basin, directory, options.scratch)
-    store_size = round(count_output_bytes(basin) * options.store_share / len(SITE_NAMES))
-    configuration = format_configuration(plan, options.scratch, store_size)
-    (directory / "sites.toml").write_text(configuration)
+    (directory / "sites.toml").write_text(format_configuration(plan, options.scratch))
     print(f"{len(plan.machines)} machines; {count_output_bytes(basin)} bytes of output")
     return subprocess.call(["metacomm", "init", "--config=sites.toml", "--job=job"], cwd=directory)
 
@@ -101,6 +104,26 @@ def rehearse_run(options: argparse.Namespace) -> int:
     return report_run(options) or exit_status
 
 
+def emulate_run(options: argparse.Namespace) -> int:
+    from .testbed import run_on_testbed
+
+    plan = load_plan(options.directory)
+    exit_status = run_on_testbed(plan, options.directory, options.scratch)
+    collect_files(argparse.Namespace(**vars(options), name=plan.machines[0].name))
+    return report_run(options) or exit_status
+
+
+def simulate_plan(options: argparse.Namespace) -> int:
+    from .definition import generate_basin
+    from .report import print_report
+    from .simulation import simulate_run
+
+    basin = generate_basin(load_plan(options.directory))
+    simulate_run(basin, options.directory, options.simulator, options.results)
+    print_report(basin, options.results)
+    return 0
+
+
 def report_run(options: argparse.Namespace) -> int:
     import numpy
 
@@ -120,7 +143,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.studies.basin", description=__doc__)
     commands = parser.add_subparsers(required=True)
     functions = {"prepare": prepare_run, "machine": run_named_machine, "collect": collect_files}
-    for name, function in (functions | {"rehearse": rehearse_run, "report": report_run}).items():
+    functions |= {"rehearse": rehearse_run, "emulate": emulate_run, "simulate": simulate_plan}
+    functions["report"] = report_run
+    for name, function in functions.items():
         command = commands.add_parser(name)
         command.set_defaults(function=function)
         add = command.add_argument
@@ -128,20 +153,23 @@ def main() -> int:
         add("--scratch", type=Path, default=Path("/tmp/basin"), help="for each machine's data; absolute")
         if name in ("machine", "collect"):
             add("--name", required=True, help="of this machine")
-        if name in ("collect", "rehearse", "report"):
+        if name not in ("prepare", "machine"):
             add("--results", type=Path, required=True, metavar="DIRECTORY")
-        if name in ("rehearse", "report"):
+        if name in ("rehearse", "emulate", "report"):
             add("--processes", type=int, default=4, help="that compute the expected results")
     commands.choices["machine"].add_argument("--launch-time", type=float, required=True, metavar="UNIX_TIME")
+    commands.choices["simulate"].add_argument(
+        "--simulator", type=Path, default=Path("build/bin/simulate_study")
+    )
     add = commands.choices["prepare"].add_argument
     add("--seed", type=int, default=1)
     add("--events", type=int, default=1_000_000, help="a multiple of 100, and at least 1000")
-    add("--grid-side", type=int, default=320)
+    add("--grid-side", type=int, default=456)
     add("--hosts", type=int, nargs=3, default=[170, 300, 170], metavar="COUNT", help="of each site")
     add("--hosts-per-machine", type=int, default=20)
     add("--workers", type=int, default=32, help="per host")
-    add("--seconds", type=float, default=500, help="for which the members fill all cores")
-    add("--time-limit", type=float, default=200, metavar="SECONDS", help="of an allocation")
+    add("--seconds", type=float, default=1200, help="for which the members fill all cores")
+    add("--time-limit", type=float, default=300, metavar="SECONDS", help="of an allocation")
     add("--deaths", type=int, default=36, help="of hosts")
     add("--outages", nargs="*", default=SITE_NAMES, choices=SITE_NAMES, metavar="SITE")
     add("--store-share", type=float, default=1 / 3, help="of the output, in all stores together")

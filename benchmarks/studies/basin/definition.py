@@ -17,10 +17,40 @@ STAGES = ["spinup", "runoff", "flood", "loss"]
 BASIN_COUNT, YEAR_SIZE, SELECTED_COUNT = 40, 100, 15
 STATE_SIDE, RUNOFF_SIDE = 32, 32
 RANKS = [1, 10]
-FLOOD_CORE_SHARES = {1: 0.5, 4: 0.35, 8: 0.14, 32: 0.01}
 # The median times, before they are scaled to Plan.work_seconds.
 MEDIAN_SECONDS = {"spinup": 1, "runoff": 1.5, "flood": 10, "loss": 1}
 SIGMA, LONGEST_RATIO = 0.8, 6
+
+
+@dataclasses.dataclass(frozen=True)
+class Size:
+    """What a member needs on each of its nodes."""
+
+    core_count: int = 1
+    gibibytes: int = 0
+    gpu_count: int = 0
+    node_count: int = 1
+
+    @functools.cached_property
+    def amounts(self) -> tuple[int, int, int]:
+        return self.core_count, self.gibibytes, self.gpu_count
+
+    def fit_host(self, host_core_count: int) -> "Size":
+        """A host with fewer than 32 cores has members with proportionally fewer."""
+        return dataclasses.replace(self, core_count=max(self.core_count * host_core_count // 32, 1))
+
+
+# The share of each, in the order of the list schedule.
+FLOOD_SIZES = {
+    Size(4, 16, gpu_count=1): 0.02,
+    Size(8, 96): 0.02,
+    Size(1, 2): 0.22,
+    Size(4, 14): 0.3,
+    Size(8, 28): 0.25,
+    Size(32, 96, node_count=4): 0.01,
+    Size(32, 96, node_count=2): 0.03,
+    Size(32, 96): 0.15,
+}
 
 
 @dataclasses.dataclass
@@ -29,8 +59,25 @@ class Basin:
     basin_keys: numpy.ndarray
     keys: numpy.ndarray
     basins: numpy.ndarray
-    cores: numpy.ndarray  # Of the stage flood.
+    size_indices: numpy.ndarray  # In FLOOD_SIZES.
     seconds: dict[str, numpy.ndarray]  # By stage and row, at a site without slowdown.
+
+    @property
+    def grid_sides(self) -> dict[str, int]:
+        return {"spinup": STATE_SIDE, "runoff": RUNOFF_SIDE, "flood": self.plan.grid_side, "loss": 0}
+
+    @functools.cached_property
+    def flood_needs(self) -> dict[str, numpy.ndarray]:
+        """Has a column for each field of Size."""
+        sizes = [dataclasses.astuple(size.fit_host(self.plan.worker_count)) for size in FLOOD_SIZES]
+        return dict(
+            zip(["cores", "memory", "gpus", "nodes"], numpy.array(sizes)[self.size_indices].T, strict=True)
+        )
+
+    @functools.cached_property
+    def cores(self) -> numpy.ndarray:
+        """Of the stage flood, on all nodes."""
+        return self.flood_needs["cores"] * self.flood_needs["nodes"]
 
     @functools.cached_property
     def spinup_values(self) -> list[int]:
@@ -62,13 +109,12 @@ class Basin:
 def generate_basin(plan: Plan) -> Basin:
     generator, count = numpy.random.default_rng(plan.seed), plan.event_count
     basin_weights = 1 / numpy.arange(1, BASIN_COUNT + 1) ** 1.5
-    cores = generator.choice(list(FLOOD_CORE_SHARES), count, p=list(FLOOD_CORE_SHARES.values()))
     basin = Basin(
         plan,
         basin_keys=generator.integers(VALUE_LIMIT, size=BASIN_COUNT),
         keys=generator.integers(VALUE_LIMIT, size=count),
         basins=generator.choice(BASIN_COUNT, count, p=basin_weights / basin_weights.sum()),
-        cores=cores.clip(max=plan.worker_count),
+        size_indices=generator.choice(len(FLOOD_SIZES), count, p=list(FLOOD_SIZES.values())),
         seconds={},
     )
     for stage, median in MEDIAN_SECONDS.items():
@@ -81,8 +127,7 @@ def generate_basin(plan: Plan) -> Basin:
 
 
 def count_output_bytes(basin: Basin) -> int:
-    sides = {"spinup": STATE_SIDE, "runoff": RUNOFF_SIDE, "flood": basin.plan.grid_side}
-    return sum(4 * side**2 * len(basin.list_rows(stage)) for stage, side in sides.items())
+    return sum(4 * side**2 * len(basin.list_rows(stage)) for stage, side in basin.grid_sides.items())
 
 
 def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
@@ -94,7 +139,7 @@ def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
         "basins.csv", basin=range(BASIN_COUNT), key=basin.basin_keys, seconds=seconds["spinup"]
     )
     columns = {"key": basin.keys, "basin": basin.basins, "year": numpy.arange(count) // YEAR_SIZE}
-    columns |= {"cores": basin.cores} | {stage: seconds[stage] for stage in STAGES[1:]}
+    columns |= basin.flood_needs | {stage: seconds[stage] for stage in STAGES[1:]}
     tables.write_table("events.csv", **{name: column.tolist() for name, column in columns.items()})
 
     study = Study(scratch_directory, program, 0, 1)
@@ -103,7 +148,8 @@ def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
     options = {"join": {"spinup": "basin"}, "output_file": TEMPORARY_FILE}
     study.add_stage("runoff", count, "{runoff}", RUNOFF_SIDE, ["{key}", "{spinup.state}"], **options)
     highest = {"count": SELECTED_COUNT, "by": ["runoff.value"], "group_by": "year"}
-    options = {"highest": highest, "cores": "{cores}", "output_array": TEMPORARY_ARRAY}
+    options = {"highest": highest, "output_array": TEMPORARY_ARRAY}
+    options |= {"cores": "{cores}", "memory": "{memory}GiB", "gpus": "{gpus}", "nodes": "{nodes}"}
     study.add_stage("flood", count, "{flood}", basin.plan.grid_side, ["{runoff.grid}"], **options)
     study.add_stage("loss", count, "{loss}", 0, ["{flood.depth}"])
     options = {"statistics": ["sum"], "exceedance": THRESHOLDS, "largest": RANKS}
@@ -111,7 +157,7 @@ def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
     (directory / "study.toml").write_text(study.text)
 
 
-def format_configuration(plan: Plan, scratch_directory: Path, store_size: int) -> str:
+def format_configuration(plan: Plan, scratch_directory: Path) -> str:
     """Manual sites cannot be replica_sites, so the job has no master during the outage of its site."""
     text = f'ignored_paths = ["{scratch_directory}/trace"]\nlog_replicas = 0\n'
     for site in SITES:
@@ -119,5 +165,5 @@ def format_configuration(plan: Plan, scratch_directory: Path, store_size: int) -
         if "master" in names:
             text = f'master_host = "{names["master"]}"\n' + text
         text += f'[[site]]\nname = "{site.name}"\nabi = "{site.abi}"\nlauncher = "manual"\nworkers = 0\n'
-        text += f'hosts = ["{names["gateway"]}"]\nstore_size = "{store_size}B"\n'
+        text += f'hosts = ["{names["gateway"]}"]\nstore_size = "{plan.store_size}B"\n'
     return text

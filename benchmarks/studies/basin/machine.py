@@ -16,7 +16,7 @@ import psutil
 from ...lab.event_log import append_event
 from ...lab.service import SAMPLE_INTERVAL_SECONDS, list_processes, sample_status
 from ...lab.thread_samples import sample_threads
-from .plan import Machine, Plan
+from .plan import HOST_GIBIBYTES, Machine, Plan
 
 PR_SET_CHILD_SUBREAPER = 36
 # Only `metacomm run` compares the checksum of a study, which is the last word.
@@ -52,7 +52,11 @@ def run_machine(
     data_directory.mkdir(parents=True)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # The agents of `metacomm run` are daemons.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    environment = os.environ | {"METACOMM_EMULATED_CORES": str(plan.worker_count)}
+    environment = os.environ | {
+        "METACOMM_EMULATED_CORES": str(plan.worker_count),
+        "METACOMM_EMULATED_MEMORY": str(HOST_GIBIBYTES << 30),
+        "CUDA_VISIBLE_DEVICES": ",".join(map(str, range(machine.gpu_count))),
+    }
     outage_start, outage_end = plan.outages.get(machine.site, (math.inf, math.inf))
     if machine.role != "hosts":
         sampler_arguments = (list_processes, data_directory / "events", 0.23, 5)

@@ -13,6 +13,7 @@ from ...lab.event_log import Event
 from ...lab.hosts import REBOOT_SECONDS
 from ..sites import SITES
 from .definition import STAGES, Basin
+from .list_schedule import ListSchedule
 
 STEP_SECONDS, TIMELINE_ROW_COUNT = 0.1, 30
 SITE_NAMES = [site.name for site in SITES]
@@ -178,7 +179,7 @@ def print_last_members(run: Run) -> None:
         chain = run.executions[(run.executions["row"] == row) & (run.executions["stage"] > 0)]
         steps = [
             f"{STAGES[stage]} at {SITE_NAMES[site]} {start:.0f}-{end:.0f}".replace("-inf", " (ended)")
-            for stage, _, site, start, end in numpy.sort(chain, order="start")
+            for stage, _, site, start, end in numpy.sort(chain, order="start")[-8:]
         ]
         rows.append([row, run.basin.cores[row], ", ".join(steps)])
     print_table("Last rows; Cores in 2D; Executions, in seconds", rows)
@@ -225,7 +226,9 @@ def print_report(basin: Basin, directory: Path) -> None:
     work = (run.nominal_seconds * run.core_counts / slowdowns)[run.is_first].sum()
     share = work / sum(map(basin.sum_core_seconds, STAGES))
     print(f"{share:.1%} of the work in {run.seconds:.1f} s; the limit for all of it is {limit:.1f} s.")
-    print(f"Share of the limit: {share * limit / run.seconds:.1%} (goal: 90%).")
+    print(f"Share of the limit: {share * limit / run.seconds:.1%}.")
+    makespan = ListSchedule(basin).compute_makespan()
+    print(f"Share of the list schedule's {makespan:.1f} s: {share * makespan / run.seconds:.1%} (goal: 90%).")
     print(f"The first member started after {run.executions['start'].min():.1f} s.")
     print(
         ", ".join(f"{kind}: {len(run.find_events(kind))}" for kind in ("allocation", "expiry", "death")), "\n"
