@@ -17,6 +17,19 @@ JobShape MakeClassShape(std::vector<SiteShape> sites, uint64_t unit_count, doubl
   return shape;
 }
 
+// Each unit has its cores and seconds from `describe_unit`, and those seconds as its feature.
+JobShape MakePredictableShape(SiteShape site, uint64_t unit_count,
+                              const std::function<std::pair<uint32_t, double>(uint64_t)>& describe_unit) {
+  JobShape shape = MakeClassShape({std::move(site)}, unit_count, 1, [&](uint64_t unit_id) {
+    return UnitClass{{describe_unit(unit_id).first}};
+  });
+  for (uint64_t unit_id = 0; unit_id < unit_count; ++unit_id) {
+    shape.units[unit_id].seconds = describe_unit(unit_id).second;
+    shape.features.push_back({static_cast<float>(shape.units[unit_id].seconds)});
+  }
+  return shape;
+}
+
 const Execution& GetFirstExecution(const JobModel& model, uint64_t unit_id) {
   return *std::ranges::find(model.executions, unit_id, &Execution::unit_id);
 }
@@ -78,6 +91,17 @@ TEST(ResourceTest, EachClassWaitsABoundedTime) {
     model.RunUntil(40 * mean_seconds + 12);
     EXPECT_EQ(model.execution_counts[4999], 1) << seed;
   }
+}
+
+// Many workers become idle at once, so one pass starts several units of the class.
+TEST(ResourceTest, LongUnitDoesNotFollowAShortOneIntoTheEndOfAnAllocation) {
+  JobShape shape = MakePredictableShape(WithHosts({256}, {256}), 20000, [](uint64_t unit_id) {
+    return std::pair(1U, unit_id % 4 == 3 ? 10.0 : 1.0);
+  });
+  shape.sites[0].allocation_seconds = 60;
+  JobModel model(shape);
+  ASSERT_TRUE(EndsWithin(model, 280, 21000));
+  EXPECT_EQ(std::ranges::count(model.executions, false, &Execution::has_succeeded), 0);
 }
 
 TEST(ResourceTest, UrgentUnitStartsOnTheNextFreeCores) {

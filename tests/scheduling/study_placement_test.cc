@@ -86,11 +86,49 @@ TEST(StudyPlacementTest, RowWithALongReaderStartsBeforeItsTurn) {
   EXPECT_TRUE(model.RunUntil(1.03 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
 }
 
+TEST(StudyPlacementTest, NeitherALongMemberNorShortReadersWaitForAllLargerOnes) {
+  // The column "second" has the cores of the first stage. All rows but the last need a whole host.
+  std::vector<std::pair<double, double>> cells;
+  cells.reserve(500);
+  for (int index = 0; index < 500; ++index) cells.emplace_back(1 + index % 3, 4);
+  cells.back() = {60, 1};
+  TwoStageStudy study = MakeTwoStageStudy(cells, false, MakeStudySites({1}));
+  study.definition.stages[0].job.definition.column_names = {"first", "second", "group"};
+  study.definition.stages[0].job.resources = {{"cores", "{second}"}};
+  for (uint32_t index = 0; index < cells.size(); ++index) study.shape.members[{1, index}].seconds = 0.05;
+  StudyModel model(study.definition, study.shape);
+  // The whole hosts take 250 s, and the long member 15 s more.
+  EXPECT_TRUE(model.RunUntil(295));
+  EXPECT_LT(model.peak_store_size(), 30 * kStudyGridSize);
+}
+
 TEST(StudyPlacementTest, SitesGetWholeGroupsByTheirSpeed) {
   const TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(2, 1500), true, MakeStudySites({1, 4}));
   StudyModel model(study.definition, study.shape);
   EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 10)) << study.ComputeWorkSeconds();
   EXPECT_LT(model.fetched_size(), 150 * kStudyGridSize);
+}
+
+// The second stage has all its inputs early, so only the planner keeps its later groups back.
+TEST(StudyPlacementTest, OpenGroupsOfAReaderShrinkTowardsTheEnd) {
+  constexpr uint32_t kRowCount = 3000;
+  const std::vector<std::pair<double, double>> seconds(kRowCount, {0.01, 2});
+  TwoStageStudy study = MakeTwoStageStudy(seconds, false, MakeStudySites({1}));
+  std::vector<StageDefinition>& stages = study.definition.stages;
+  stages[0].job.resources = {{"priority", "1"}};
+  stages[1].fields = stages[0].fields;
+  stages.push_back(MakeTwoStageStudy(seconds, true, {}).definition.stages[1]);
+  stages[2].name = "total";
+  stages[2].references = {{.field = FieldId{1, 0}}};
+  IndexStudy(study.definition);
+  for (auto& [id, member] : study.shape.members) member.field_size = kStudyGridSize;
+  for (uint32_t index = 0; index < kRowCount / kStudyGroupSize; ++index)
+    study.shape.members[{2, index}] = {0.5};
+  study.shape.store_size = 2 * kRowCount * kStudyGridSize;
+  StudyModel model(study.definition, study.shape);
+  ASSERT_FALSE(model.RunUntil(0.9 * study.ComputeWorkSeconds()));
+  EXPECT_EQ(model.planner().members().GetMember({1, kRowCount - 1}).unit_id, kNoUnit);
+  EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
 }
 
 TEST(StudyPlacementTest, ShortMembersFillTheEndOfEachAllocation) {

@@ -11,10 +11,16 @@ constexpr Duration kIntervalPerStep = 250ns;
 constexpr size_t kMaxReservingEntryCount = 16;
 constexpr uint64_t kMaxDueUnitCount = 32;
 constexpr size_t kMaxGapRoundCount = 4;
+// A class whose first unit is too long for a host offers this many further ones.
+constexpr uint64_t kBackfillUnitCount = 128;
 // A unit is due when this multiple of its duration remains of an allocation.
 constexpr double kTimeLimitDueFactor = 2.5;
 // A due unit that takes more than this part of the time limit precedes even larger units.
 constexpr double kLongUnitDivisor = 3.5;
+// So does a member of a study whose path is this multiple of the length from which units are due.
+constexpr double kCriticalDueFactor = 1.5;
+// Due units do not overtake a higher rank whose queue takes the site less than this part of that length.
+constexpr double kShortQueueDivisor = 16;
 // In workers: the share of the site that a unit counts for while the store limits its class.
 constexpr double kStoreLimitedShare = 1.5;
 constexpr size_t kMaxFreeGroupCount = 32;
@@ -155,6 +161,28 @@ HostPacker::Entry HostPacker::MakeEntry(const UnitClass& unit_class, UnitState s
   return entry;
 }
 
+// Towards the end of a study, all larger members are due or precede those that are. Behind them, a long
+// member would delay the end, and short readers would pile up and keep their inputs in the store.
+void HostPacker::PromoteSmallMembers(std::vector<Entry>& entries) const {
+  // Only in a study is due_seconds a fixed part of the remaining time.
+  const DurationDirective& durations = directive_.durations;
+  const auto is_large = [&](const Entry& entry) { return entry.amounts.core_count > cores_per_worker_; };
+  if (!IsStudy() || std::ranges::none_of(entries, is_large)) return;
+  int32_t min_due_rank = INT32_MAX;
+  for (const Entry& entry : entries) {
+    if (entry.due_seconds > 0) min_due_rank = std::min(min_due_rank, entry.unit_class.rank);
+  }
+  for (Entry& entry : entries) {
+    if (entry.units.empty() && entry.unit_class.rank > min_due_rank && entry.seconds > 0) {
+      const auto count = static_cast<double>(state_.queued_classes().classes().at(entry.unit_class).size());
+      if (kShortQueueDivisor * count * entry.dominant_share * entry.seconds < durations.due_seconds)
+        entry.dominant_share += 2;
+    }
+    if (!entry.units.empty() && entry.due_seconds > kCriticalDueFactor * durations.due_seconds)
+      entry.dominant_share += 1;
+  }
+}
+
 std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimePoint now) {
   longest_mean_seconds_ = ToSeconds(timings_.jitter_allowance);
   for (const auto& [group, sum] : durations_)
@@ -210,6 +238,7 @@ std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimeP
   for (const Entry& entry : entries) {
     if (entry.due_seconds > 0) min_due_share = std::min(min_due_share, entry.dominant_share);
   }
+  PromoteSmallMembers(entries);
   // The largest units start first, because smaller ones can fill what they leave. So due units overtake
   // higher ranks, but no larger units.
   std::ranges::sort(entries, {}, [&](const Entry& entry) {
@@ -324,6 +353,10 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
     return std::tuple(free.gpu_count, free.core_count, free.memory_size, host);
   });
   KeepOneGroup(hosts, entry, std::identity());
+  return PlaceOnHosts(entry, hosts, startable_count, now);
+}
+
+bool HostPacker::PlaceOnHosts(Entry entry, std::span<Host*> hosts, uint64_t& startable_count, TimePoint now) {
   const size_t host_count = entry.unit_class.needs.GetHostCount();
   const bool is_limited = entry.source == kQueued || entry.source == kCopy;
   // Near the end of the queue, no worker takes more than its share.
@@ -332,7 +365,13 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
                      : std::max<uint64_t>(state_.leases()[entry.source].size() / pool_.workers().size(), 1);
   bool has_had_room = false;
   for (std::span<Host*> remaining_hosts = hosts; remaining_hosts.size() >= host_count;) {
-    if (SelectUnits(entry, 1).empty() || (is_limited && startable_count == 0)) return false;
+    const RangeSet next_unit = SelectUnits(entry, 1);
+    if (next_unit.empty() || (is_limited && startable_count == 0)) return false;
+    // Each unit must fit a time limit or a reservation by its own duration.
+    if (entry.source != kRetry) {
+      entry.seconds = PredictSeconds(entry.unit_class, next_unit.front());
+      entry.likely_seconds = entry.seconds * selector_.GetLikelyRatio(entry.unit_class.rank);
+    }
     const uint64_t max_count = std::min(batch_count, CountStorableUnits(entry.unit_class));
     lacks_store_room_ |= max_count == 0;
     if (max_count == 0) return false;
@@ -361,6 +400,38 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
   }
   return !has_had_room && CountStorableUnits(entry.unit_class) > 0 && !SelectUnits(entry, 1).empty() &&
          (!is_limited || startable_count > 0);
+}
+
+void HostPacker::BackfillClass(const Entry& entry, uint64_t& startable_count, TimePoint now) {
+  // The mixes of resource_sweep gain nothing on average (journal/basin-study-run.md).
+  if (!IsStudy() || !entry.units.empty() || entry.unit_class.needs.GetHostCount() > 1) return;
+  const auto has_room = [&](const Host* host) {
+    return !host->idle_workers.empty() && host->CanStart(entry.unit_class.needs, entry.amounts);
+  };
+  if (std::ranges::none_of(open_hosts_, has_room)) return;
+  std::vector<std::pair<double, uint64_t>> units;  // With their durations.
+  SelectUnits(entry, kBackfillUnitCount).ForEach([&](uint64_t unit_id) {
+    if (const std::optional<double> seconds = selector_.FindPrediction(unit_id))
+      units.emplace_back(*seconds, unit_id);
+  });
+  std::ranges::sort(units);
+  step_count_ += units.size() + open_hosts_.size() / 8;
+  const double likely_ratio = selector_.GetLikelyRatio(entry.unit_class.rank);
+  Entry single = entry;
+  for (Host* host : open_hosts_) {
+    while (has_room(host)) {
+      const auto end = std::ranges::partition_point(units, [&](const auto& unit) {
+        single.seconds = unit.first;
+        single.likely_seconds = unit.first * likely_ratio;
+        return IsAllowedOn(*host, single, now);
+      });
+      if (end == units.begin()) break;
+      single.units = RangeSet::Of(std::prev(end)->second);
+      PlaceOnHosts(single, {&host, 1}, startable_count, now);
+      if (!SelectUnits(single, 1).empty()) return;
+      units.erase(std::prev(end));
+    }
+  }
 }
 
 // A worker with short units keeps its resources for the next ones.
@@ -505,6 +576,7 @@ Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, Ti
     if (is_blocked && open_hosts_.empty()) break;
     if (!PlaceEntry(entry, startable_count, now)) continue;
     if (!std::exchange(is_blocked, true)) PrefetchUnits(entry, startable_count, now);
+    BackfillClass(entry, startable_count, now);
     if (entry.source == kCopy || open_hosts_.empty() || ++reserving_count > kMaxReservingEntryCount) continue;
     ReserveHosts(entry, entry.unit_class.priority > entries.back().unit_class.priority, now);
   }

@@ -64,6 +64,7 @@ class HostPacker {
 
   Entry MakeEntry(const UnitClass& unit_class, UnitState source, RangeSet units, uint64_t first_unit,
                   TimePoint now);
+  void PromoteSmallMembers(std::vector<Entry>& entries) const;
   std::vector<Entry> ListEntries(bool starts_copies, TimePoint now);
   // Starts units out of turn on the hosts for which the next ones are too long.
   void FillGaps(uint64_t& startable_count, TimePoint now);
@@ -79,12 +80,17 @@ class HostPacker {
   bool IsAllowedOn(const Host& host, const Entry& entry, TimePoint now) const;
   // Returns whether the entry has units left for which no host has the resources.
   bool PlaceEntry(const Entry& entry, uint64_t& startable_count, TimePoint now);
+  // Likewise, on `hosts` in their order.
+  bool PlaceOnHosts(Entry entry, std::span<Host*> hosts, uint64_t& startable_count, TimePoint now);
+  // Gives each host that has the resources the longest of the class's next units that ends in time.
+  void BackfillClass(const Entry& entry, uint64_t& startable_count, TimePoint now);
   // `worker` is on the first of `hosts`. Each other one gives an idle worker. Returns the number of units.
   uint64_t StartOnHosts(const Entry& entry, std::span<Host* const> hosts, Worker& worker, uint64_t max_count,
                         TimePoint now);
   void PrefetchUnits(const Entry& entry, uint64_t& startable_count, TimePoint now);
   void ReserveHosts(const Entry& entry, bool precedes_others, TimePoint now);
   void ReleaseExpiringHosts(const std::vector<Entry>& entries, TimePoint now);
+  bool IsStudy() const { return !directive_.durations.likely_ratios.empty(); }
   ResourceAmounts GetAmounts(const Worker& worker) const {
     return worker.needs.value_or(ResourceNeeds()).GetAmounts(cores_per_worker_);
   }

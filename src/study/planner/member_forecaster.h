@@ -29,6 +29,7 @@ class MemberForecaster {
   bool HasDistinctPaths(uint32_t stage_index) const { return stages_[stage_index].has_distinct_paths; }
   // The expected value. It is a guess for a stage without samples.
   double PredictSeconds(MemberId member) const;
+  double CountSlots(MemberId member) const { return count_slots_(member); }
   // In worker-seconds.
   double PredictWork(MemberId member) const { return PredictSeconds(member) * count_slots_(member); }
   // The likely duration of the member and of its longest chain of readers.

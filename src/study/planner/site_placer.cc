@@ -7,6 +7,7 @@ namespace metacomm {
 SitePlacer::SiteLoadEntry& SitePlacer::GetLoad(SiteIndex site) {
   if (site >= loads_.size()) loads_.resize(site + 1);
   loads_[site].stage_counts.resize(graph_.stage_count());
+  loads_[site].stage_slots.resize(graph_.stage_count());
   return loads_[site];
 }
 
@@ -14,7 +15,9 @@ void SitePlacer::AddWork(MemberId member, SiteIndex site) {
   SiteLoadEntry& load = GetLoad(site);
   ++load.unit_count;
   ++load.stage_counts[member.stage_index];
-  load.work += forecaster_.PredictWork(member);
+  const double slot_count = forecaster_.CountSlots(member);
+  load.stage_slots[member.stage_index] += slot_count;
+  load.work += slot_count * forecaster_.PredictSeconds(member);
 }
 
 void SitePlacer::RemoveUnit(uint64_t unit_id, MemberId member) {
@@ -23,7 +26,10 @@ void SitePlacer::RemoveUnit(uint64_t unit_id, MemberId member) {
   SiteLoadEntry& load = loads_[*site];
   load.units.Erase(unit_id);
   --load.stage_counts[member.stage_index];
-  load.work = --load.unit_count == 0 ? 0 : std::max(load.work - forecaster_.PredictWork(member), 0.0);
+  const double slot_count = forecaster_.CountSlots(member);
+  load.stage_slots[member.stage_index] -= slot_count;
+  load.work -= slot_count * forecaster_.PredictSeconds(member);
+  load.work = --load.unit_count == 0 ? 0 : std::max(load.work, 0.0);
 }
 
 void SitePlacer::ResetWork(const std::function<MemberId(uint64_t)>& find_member) {
@@ -62,6 +68,17 @@ void SitePlacer::SetGroupSite(MemberId member, SiteIndex site) {
 double SitePlacer::GetBacklogSeconds(SiteIndex site) const {
   return (site < loads_.size() ? loads_[site].work : 0) * forecaster_.GetSiteFactor(site) /
          static_cast<double>(std::max<uint64_t>(sites_[site].worker_count, 1));
+}
+
+bool SitePlacer::FillsAllSites(uint32_t stage_index, double slots_per_worker) const {
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    const bool has_load = site < loads_.size() && !loads_[site].stage_slots.empty();
+    if (sites_[site].contact == PlannerSite::Contact::kReachable &&
+        (has_load ? loads_[site].stage_slots[stage_index] : 0) <
+            slots_per_worker * static_cast<double>(sites_[site].worker_count))
+      return false;
+  }
+  return true;
 }
 
 std::optional<SiteIndex> SitePlacer::FindLeastLoadedSite(uint32_t stage_index,

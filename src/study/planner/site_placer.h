@@ -35,6 +35,8 @@ class SitePlacer {
   std::optional<SiteIndex> FindLeastLoadedSite(uint32_t stage_index, const StoreBudget& budget) const;
   double GetBacklogSeconds(SiteIndex site) const;
   uint64_t CountUnits(SiteIndex site) const { return site < loads_.size() ? loads_[site].unit_count : 0; }
+  // Whether the stage's open units need at least `slots_per_worker` at each reachable site.
+  bool FillsAllSites(uint32_t stage_index, double slots_per_worker) const;
 
  private:
   struct SiteLoadEntry {
@@ -42,6 +44,7 @@ class SitePlacer {
     uint64_t unit_count = 0;
     double work = 0;
     std::vector<uint64_t> stage_counts;
+    std::vector<double> stage_slots;
   };
   static constexpr SiteIndex kNoSite = std::numeric_limits<SiteIndex>::max();
 

@@ -542,6 +542,15 @@ bool StudyPlanner::HasEnoughWork(SiteIndex site, uint32_t stage_index) const {
          placer_.GetBacklogSeconds(site) >= max_seconds;
 }
 
+// The data of all open groups is reduced after the last member, so their number shrinks towards the end.
+bool StudyPlanner::HasEnoughReaders(uint32_t stage_index, uint64_t added_count) const {
+  const Stage& stage = stages_[stage_index];
+  return members_.CountMembers(stage_index, MemberState::kWaiting) == 0 &&
+         2 * (stage.open_units.size() + added_count) >=
+             members_.CountMembers(stage_index, MemberState::kReady) &&
+         placer_.FillsAllSites(stage_index, kMinBoundUnitsPerWorker);
+}
+
 void StudyPlanner::BindUnit(uint64_t unit_id, SiteIndex site) {
   placer_.SetGroupSite(unit_members_[unit_id], site);
   placer_.AddWork(unit_members_[unit_id], site);
@@ -587,9 +596,10 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
     if (NeedsUnit(member) && CheckInputs(member)) {
       const bool starts_chain = !node.reads_temporary_data && !HasRepetition(member);
       const std::optional<SiteIndex> site = SelectSite(member, budget);
-      stage.awaits_sites = starts_chain && site && !node.data_groups.empty() &&
-                           entry.priority <= stage.lowest_priority && !placer_.FindGroupSite(member) &&
-                           HasEnoughWork(*site, stage_index);
+      stage.awaits_sites =
+          !HasRepetition(member) && site && !node.data_groups.empty() &&
+          entry.priority <= stage.lowest_priority && !placer_.FindGroupSite(member) &&
+          (starts_chain ? HasEnoughWork(*site, stage_index) : HasEnoughReaders(stage_index, count));
       if (stage.awaits_sites) break;
       stage.lacks_space = !budget.TryReserve(
           stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain);

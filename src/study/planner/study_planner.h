@@ -167,6 +167,7 @@ class StudyPlanner {
   std::optional<SiteIndex> SelectSite(MemberId member, const StoreBudget& budget) const;
   // Whether a further data group would only wait at the site.
   bool HasEnoughWork(SiteIndex site, uint32_t stage_index) const;
+  bool HasEnoughReaders(uint32_t stage_index, uint64_t added_count) const;
   void BindUnit(uint64_t unit_id, SiteIndex site);
   void MoveUnitsFrom(SiteIndex site);
   void UpdateForecasts(TimePoint now);

@@ -93,6 +93,7 @@ struct ClassPlanner::Offer {
   double unit_seconds = 0, response_seconds = 0, free_seconds = 0;
   // After delay_seconds, running units end at an even rate, and a further one starts in each period.
   double delay_seconds = 0, period_seconds = INFINITY;
+  double transfer_seconds = 0;  // For the data of a unit that need not leave its preferred site.
   uint64_t share = 0;
 
   uint64_t CountStartedWithin(double seconds) const {
@@ -322,9 +323,15 @@ std::vector<ClassPlanner::Offer> ClassPlanner::ListOffers(const Group& group,
         seconds && !is_awaited) {
       const double own_seconds = std::max(offer.backlog->own_core_seconds - offer.backlog->core_seconds, 0.0);
       const double move_seconds = kMoveCostFactor * *seconds + offer.response_seconds;
-      offer.free_seconds += own_seconds + move_seconds;
-      offer.delay_seconds += own_seconds + move_seconds;
+      offer.transfer_seconds = *seconds;
+      const auto queue = transfer_queues_.find({preferred_index, &offer - offers.data()});
+      const double wait_seconds = own_seconds + (queue != transfer_queues_.end() ? queue->second : 0);
+      offer.free_seconds += wait_seconds + move_seconds;
+      offer.delay_seconds += wait_seconds + move_seconds;
       offer.period_seconds = std::max(offer.period_seconds, *seconds);
+      // However many workers are idle, their inputs share one link.
+      if (static_cast<double>(offer.free_count) * *seconds > offer.response_seconds)
+        offer.free_count = static_cast<uint64_t>(std::ceil(offer.response_seconds / *seconds));
       continue;
     }
     offer.period_seconds = INFINITY;
@@ -401,7 +408,11 @@ void ClassPlanner::PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, d
       const uint64_t limit = std::max(
           GetExcess(backlog.estimate.lease_limit, leased_count),
           std::min(GetExcess(backlog.estimate.transfer_limit, leased_count), is_oldest ? missing_count : 0));
-      backlog.plan.leased_units.Insert(group.unleased_units.TakeFirst(std::min(count, limit)));
+      const RangeSet units = group.unleased_units.TakeFirst(std::min(count, limit));
+      backlog.plan.leased_units.Insert(units);
+      if (offer.transfer_seconds > 0)
+        transfer_queues_[{unit_class.preferred_site.value(), &offer - offers.data()}] +=
+            static_cast<double>(units.size()) * offer.transfer_seconds;
       if (limit < std::min(missing_count, available_count)) {
         backlog.lacking_priority = backlog.lacking_priority.value_or(unit_class.priority);
         backlog.plan.lacks_urgent_units = backlog.plan.lacks_urgent_units || unit_class.priority > 0;
@@ -452,6 +463,8 @@ std::vector<ClassPlanner::SitePlan> ClassPlanner::PlanLeases(const RangeSet& unl
                                                  : INFINITY;
   if (registry_.open_classes().empty()) return std::vector<SitePlan>(sites_.size());
   predictor_.TrackPaths();
+  const double elapsed_seconds = ToSeconds(now - std::exchange(transfer_time_, now));
+  for (auto& [sites, seconds] : transfer_queues_) seconds = std::max(seconds - elapsed_seconds, 0.0);
   if (now >= move_time_ + timings_.heartbeat_interval) {
     move_time_ = now;
     earlier_moved_units_ = std::exchange(moved_units_, {});

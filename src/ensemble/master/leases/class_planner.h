@@ -64,6 +64,9 @@ class ClassPlanner {
   TimePoint move_time_;
   double remaining_seconds_ = 0;
   double finish_seconds_ = INFINITY;  // Until the whole job has ended, as known before this plan.
+  // By preferred and by other site: how long the data of the moved units takes from `transfer_time_` on.
+  std::map<std::pair<size_t, size_t>, double> transfer_queues_;
+  TimePoint transfer_time_;
 };
 
 }  // namespace metacomm
