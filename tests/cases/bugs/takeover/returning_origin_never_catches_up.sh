@@ -16,7 +16,7 @@ has_origin_replica() { [ -n "$(find_process 127.0.0.1 'metacomm replica')" ]; }
 
 write_settings
 add_ssh_site a 9000 127.0.0.2 127.0.0.3
-write_table 2000
+write_table 6000  # The job must outlast hang_timeout, since the origin also copies the log after its end.
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_takeover_availability 127.0.0.1
 read -ra origin_pids < <(list_host_pids 127.0.0.1 | xargs)
