@@ -96,12 +96,16 @@ def test_only_the_last_two_tasks_run_again_after_a_crash_during_replay(workspace
 
 
 @pytest.mark.parametrize(
-    ("table", "subject"), [(STATELESS, "its last answer"), ({}, "its message with tag 2")]
+    ("table", "tolerance", "subject"),
+    [
+        (STATELESS, 0, "its last answer"),
+        ({}, 0, "its message with tag 2"),
+        ({}, float("inf"), "its message with tag 2"),
+    ],
 )
-def test_restarted_worker_must_reproduce_its_last_answer(start_job, table, subject):
-    job = start_job(
-        "long_answers", "stamped", "ordinal:3:1", table=table | {"result_messages": 3}, result_tolerance=0
-    )
+def test_restarted_worker_must_reproduce_its_last_answer(start_job, table, tolerance, subject):
+    table = table | {"result_messages": 3}
+    job = start_job("long_answers", "stamped", "ordinal:3:1", table=table, result_tolerance=tolerance)
     job.wait_for_exit(1)
     assert f"does not reproduce {subject}" in job.read_output()
 

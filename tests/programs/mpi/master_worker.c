@@ -18,7 +18,7 @@ enum { kParameterCount = 200, kGenerationCount = 6 };
 static int argument_count;
 static char** arguments;
 static MPI_Comm comm = MPI_COMM_WORLD;
-static int tasks_per_worker = 4, scale, parameters[kParameterCount];
+static int tasks_per_worker = 4, scale, parameters[kParameterCount], is_restarted;
 
 static int has_option(const char* name) {
   for (int index = 1; index < argument_count; ++index) {
@@ -64,7 +64,8 @@ static void run_prologue(void) {
   if (rank != 0) reach_point("prologue", rank);
   MPI_Allreduce(&rank, &rank_sum, 1, MPI_INT, MPI_SUM, comm);
   CHECK(rank_sum == size * (size - 1) / 2);
-  if (!create_marker("started", rank, 0)) reach_point("replay", rank);
+  is_restarted = !create_marker("started", rank, 0);
+  if (is_restarted) reach_point("replay", rank);
   if (has_option("split_by_host")) {
     MPI_Comm host;
     MPI_Comm_split_type(comm, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
@@ -127,9 +128,11 @@ static int answer_task(int task) {
   reach_point("ordinal", ++executed_count);
   while (has_option("gated") && task >= size - 1 && access("gate", F_OK) != 0) usleep(10000);
   send_integer(scale * task + parameters[1] + (has_option("stateful") ? executed_count : 0), 0, kResultTag);
+  /* Two process ids alone may differ by less than the default result_tolerance. */
+  const int stamp = is_restarted ? -getpid() : getpid();
   for (int part = 0; part < 2 && has_option("long_answers"); ++part) {
     if (part == 1) reach_point("between", task);
-    send_integer(has_option("stamped") ? getpid() : task, 0, kResultTag);
+    send_integer(has_option("stamped") ? stamp : task, 0, kResultTag);
   }
   reach_point("after", task);
   return task;
