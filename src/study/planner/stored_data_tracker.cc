@@ -81,13 +81,18 @@ void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_ind
 }
 
 void StoredDataTracker::RecordReplacement(MemberId member) {
-  if (replaced_members_.insert(member).second || !pinned_members_.insert(member).second) return;
+  if (++replacement_counts_[member] == 1 || !pinned_members_.insert(member).second) return;
   for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields)
     ChangeHold(member, field_index, Hold::kNone, Hold::kKeep);
 }
 
-void StoredDataTracker::UnpinMembers() {
+void StoredDataTracker::UnpinMembers(bool lacks_space) {
+  constexpr uint32_t kMaxReplacementCount = 8;
   for (const MemberId member : std::exchange(pinned_members_, {})) {
+    if (lacks_space && replacement_counts_.at(member) >= kMaxReplacementCount) {
+      pinned_members_.insert(member);
+      continue;
+    }
     for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields)
       ChangeHold(member, field_index, Hold::kKeep, Hold::kNone);
   }

@@ -1,6 +1,7 @@
 // Which stored fields exist, where, and who still needs them.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "study/planner/member_tracker.h"
@@ -42,7 +43,9 @@ class StoredDataTracker {
   // are held until UnpinMembers, since members whose results vary could otherwise replace each other for
   // ever.
   void RecordReplacement(MemberId member);
-  void UnpinMembers();
+  // With `lacks_space`, a member that was replaced kMaxReplacementCount times stays pinned. The study then
+  // ends, or stops for lack of space, instead of releasing and replacing the same members for ever.
+  void UnpinMembers(bool lacks_space);
   // Returns the temporary fields that nobody holds, and marks them as released.
   std::vector<Release> TakeReleases();
 
@@ -72,7 +75,8 @@ class StoredDataTracker {
   std::vector<std::vector<Hold>> summary_holds_;
   std::vector<uint64_t> used_sizes_;  // By site.
   std::vector<Release> release_candidates_;
-  std::set<MemberId> replaced_members_, pinned_members_;
+  std::map<MemberId, uint32_t> replacement_counts_;
+  std::set<MemberId> pinned_members_;
 };
 
 }  // namespace metacomm

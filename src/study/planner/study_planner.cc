@@ -709,7 +709,7 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   // The study has ended, or waits for room or for a site.
   const auto has_new_members = [](const Stage& stage) { return !stage.new_members.empty(); };
   if (!HasOpenMember() && summaries_.open_units().empty() && std::ranges::none_of(stages_, has_new_members))
-    data_.UnpinMembers();
+    data_.UnpinMembers(std::ranges::any_of(stages_, &Stage::lacks_space));
   for (const auto& [member, field_index] : data_.TakeReleases()) {
     plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
     summaries_.UpdateMember(member);

@@ -726,6 +726,38 @@ TEST(StudyPlannerTest, ReplacesEachJoinedMemberAtMostTwiceAfterARetry) {
   });
 }
 
+TEST(StudyPlannerTest, BoundsTheReplacementsOfVaryingMembersInSmallStores) {
+  constexpr uint32_t kRowCount = 150;
+  ForEachSeed(8, [&](SeededChoices& random) {
+    const std::array stores{Store::kMaster, Store::kTemporary, Store::kTemporary};
+    StudySketch sketch{
+        .stages = {{.stores = stores},
+                   {.stores = stores, .references = {{.field = FieldId{0, 1}}}},
+                   {.is_grouped = true, .stores = stores, .references = {{.field = FieldId{1, 1}}}}},
+        .summaries = {{.name = "events", .field = {1, 1}}, {.name = "years", .field = {2, 1}}}};
+    for (int index = 0; std::cmp_less(index, kRowCount); ++index)
+      sketch.events.push_back({index % 10, index / 4, 0});
+    StudySimulation simulation(
+        sketch, random,
+        {.is_deterministic = false, .store_capacity = 30 * kBlobSize, .variation_percent = 100});
+    simulation.RunToEnd();
+    RangeSet units;
+    for (uint32_t index = 0; index < kRowCount; index += 20)
+      units.Insert(simulation.planner().members().GetMember({0, index}).unit_id);
+    simulation.RetryUnits(units);
+    simulation.RunToEnd();
+    for (uint32_t index = 0; index < kRowCount; ++index) ASSERT_LE(simulation.CountMemberUnits({0, index}), 16);
+    if (!simulation.planner().IsFinished()) {
+      EXPECT_THAT(simulation.planner().GetStopReason(), testing::HasSubstr("larger store_size"));
+      simulation.SetStoreCapacity(1000 * kBlobSize);
+      simulation.RestartMaster();
+      simulation.RunToEnd();
+    }
+    simulation.CheckAgainstModel();
+    EXPECT_EQ(simulation.CountTemporaryBlobs(), 0);
+  });
+}
+
 TEST(StudyPlannerTest, SavedUnitWithSideEffectsIsTheLastWriterOfItsFiles) {
   ForEachSeed(500, [](SeededChoices& random) {
     SimulationOptions options{random.PickBelow(2) * 5, random.PickChance(50)};
