@@ -746,7 +746,8 @@ TEST(StudyPlannerTest, BoundsTheReplacementsOfVaryingMembersInSmallStores) {
       units.Insert(simulation.planner().members().GetMember({0, index}).unit_id);
     simulation.RetryUnits(units);
     simulation.RunToEnd();
-    for (uint32_t index = 0; index < kRowCount; ++index) ASSERT_LE(simulation.CountMemberUnits({0, index}), 16);
+    for (uint32_t index = 0; index < kRowCount; ++index)
+      ASSERT_LE(simulation.CountMemberUnits({0, index}), 16);
     if (!simulation.planner().IsFinished()) {
       EXPECT_THAT(simulation.planner().GetStopReason(), testing::HasSubstr("larger store_size"));
       simulation.SetStoreCapacity(1000 * kBlobSize);
