@@ -169,6 +169,8 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
               return;
             }
             is_released_ = is_released_ || stop.releases_host;
+            // The report of a drain repeats the FenceRequest, which the dispatcher answers with a WorkerStop.
+            if (is_draining_ && stop_tick_count_) return;
             BeginDrain();
             stop_tick_count_ = 0;
           },

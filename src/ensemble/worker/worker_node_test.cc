@@ -131,6 +131,34 @@ TEST(WorkerNodeTest, ReturnsAnAbandonedUnitWithSideEffectsOnlyWhenItCanExit) {
   EXPECT_EQ(gateway.reasons, std::vector{ReturnReason::kFailure});
 }
 
+// The dispatcher answers each FenceRequest for a unit that is no longer leased with a WorkerStop.
+TEST(WorkerNodeTest, RepeatedStopsNeitherDelayTheExitNorCauseReports) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* progress = std::get_if<WorkerProgress>(&message))
+        fence_request_count += progress->fence_request ? 1 : 0;
+    }
+    int fence_request_count = 0;
+  } gateway;
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 1}}});
+  node.StartUnit({});
+  node.SetFenceStatus({.is_waiting = true, .blocker_epoch = 1}, {});
+  node.Flush();
+  for (int tick_count = 1; tick_count <= 2; ++tick_count) {
+    node.HandleMessage(0, WorkerStop{});
+    node.Flush();
+    EXPECT_EQ(gateway.fence_request_count, 2);
+    node.Tick(TimePoint(tick_count * WorkerNode::kTickInterval));
+    node.Flush();
+  }
+  EXPECT_TRUE(node.IsDrained());
+}
+
 TEST(WorkerNodeTest, ProcessorTimeExcludesItsOwnMeasurement) {
   const Duration start_time = MeasureProcessTreeTime();
   for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 5; std::clock() < end;)

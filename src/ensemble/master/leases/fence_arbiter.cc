@@ -1,6 +1,13 @@
 #include "ensemble/master/leases/fence_arbiter.h"
 
 namespace metacomm {
+namespace {
+
+bool MayDeliver(const SiteRecord& site, uint64_t unit_id) {
+  return site.contact == SiteContact::kConnected && site.leases.units().Contains(unit_id);
+}
+
+}  // namespace
 
 uint32_t FenceArbiter::GetLoggedEpoch(uint64_t unit_id) const {
   const auto entry = log_.fence_epochs.find(unit_id);
@@ -20,12 +27,9 @@ std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, cons
     return Grant{epoch, epoch};
   // The site's dispatcher has waited for its own executions.
   if (request.blocker_site != site && request.blocker_site < sites_.size()) {
-    const SiteRecord& blocker = sites_[request.blocker_site];
-    const bool may_deliver =
-        blocker.contact == SiteContact::kConnected && blocker.leases.units().Contains(unit_id);
     // The unit may never end at the other site, whereas this one has finished it before.
     const bool is_overdue = record.rejected_site == site && now >= record.overdue_time;
-    if (may_deliver && !is_overdue) return std::nullopt;
+    if (MayDeliver(sites_[request.blocker_site], unit_id) && !is_overdue) return std::nullopt;
   }
   record = {request.execution_id};
   return Grant{next_epoch, next_epoch};
@@ -42,6 +46,19 @@ RangeSet FenceArbiter::RejectOutrankedResults(const ResultBatch& batch, TimePoin
     if (std::exchange(record.rejected_site, batch.site) != batch.site) record.overdue_time = now + unit_time;
   });
   return units;
+}
+
+RangeSet FenceArbiter::SelectContestedUnits(SiteIndex site, const RangeSet& units) const {
+  RangeSet contested_units;
+  for (const auto& [begin, end] : units.ranges()) {
+    for (auto entry = records_.lower_bound(begin); entry != records_.end() && entry->first < end; ++entry) {
+      if (entry->second.rejected_site != site) continue;
+      for (const SiteRecord& other : sites_) {
+        if (&other != &sites_[site] && MayDeliver(other, entry->first)) contested_units.Insert(entry->first);
+      }
+    }
+  }
+  return contested_units;
 }
 
 void FenceArbiter::EraseRecords(const RangeSet& units) {

@@ -22,6 +22,9 @@ class FenceArbiter {
   // Returns the units of `batch` whose files a later execution may have overwritten. Their results must not
   // be saved.
   RangeSet RejectOutrankedResults(const ResultBatch& batch, TimePoint now);
+  // Returns those of `units` that `site` must keep: its result was rejected, and another connected site has
+  // the lease. The unit may never end there, and no copy of it is leased.
+  RangeSet SelectContestedUnits(SiteIndex site, const RangeSet& units) const;
   // The units have an outcome.
   void EraseRecords(const RangeSet& units);
 

@@ -80,5 +80,20 @@ TEST_F(FenceArbiterTest, SiteWithARejectedResultTakesOverOnceTheOtherIsOverdue) 
   EXPECT_EQ(RequestEpoch(0, 101, 3, 1), 0);
 }
 
+TEST_F(FenceArbiterTest, SiteWithARejectedResultKeepsTheUnitWhileAnotherConnectedSiteHasIt) {
+  const RangeSet units(0, 100);
+  ASSERT_EQ(RequestEpoch(0, 100, 1, 0), 2);
+  EXPECT_TRUE(arbiter_.SelectContestedUnits(1, units).empty());
+  ASSERT_FALSE(DeliverResults(1, 1).empty());
+  EXPECT_EQ(arbiter_.SelectContestedUnits(1, units), RangeSet::Of(kUnitId));
+  EXPECT_TRUE(arbiter_.SelectContestedUnits(1, {0, kUnitId}).empty());
+  EXPECT_TRUE(arbiter_.SelectContestedUnits(0, units).empty());
+  sites_[0].contact = SiteContact::kUnreachable;
+  EXPECT_TRUE(arbiter_.SelectContestedUnits(1, units).empty());
+  sites_[0].contact = SiteContact::kConnected;
+  sites_[0].leases = {};
+  EXPECT_TRUE(arbiter_.SelectContestedUnits(1, units).empty());
+}
+
 }  // namespace
 }  // namespace metacomm

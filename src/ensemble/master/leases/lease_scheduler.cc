@@ -447,6 +447,8 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
 
   SiteDirective& directive = site.directive;
+  if (!site.is_draining)
+    directive.recalled_units.Erase(fences_.SelectContestedUnits(index, directive.recalled_units));
   const DurationDirective durations = planner_.DescribeDurations(index);
   // A directive may overtake a lease with the earlier class.
   RangeSet reclassified_units = site.reclassified_units.Subtract(site.leases[kInTransit]);
