@@ -46,6 +46,24 @@ start, middle or end, to one or two file systems, and through open descriptors b
 and if a saved execution is not the last writer. `tests/simulation/check_seeded_bugs.py` has three bugs for it, which 1, 30 and 1
 of 80 seeds detect.
 
+## A job that hung after a rejected result
+
+`faults/rewrite_at_first_site_hangs_resume.sh` hung in 17 of 241 runs on a loaded machine. Its unit loops at one site, so the site
+whose result was rejected must compute it again. Recent changes of the planner were suspected, wrongly. There were two faults:
+
+1. That site's worker was blocked on another unit, which was saved meanwhile. The dispatcher answered its `FenceRequest` with a `WorkerStop`, and the worker
+   answered that with a report, which repeated the request. Each stop reset the count of ticks until the exit, so the exchange lasted 30 s. A worker now ignores a repeated stop.
+2. The master recalled the rejected unit from the site, which had no usable worker. It leases no copy of a unit with side effects, so the unit never came back.
+   It now leaves the unit there while another connected site has the lease.
+
+With 16 to 20 runs started together:
+
+| Build | Runs that hung | Time from the barrier's release to the end |
+|---|---|---|
+| Before | 20 of 21 | 4 s in the other one |
+| Only the second fix | 0 of 16 | 31 to 41 s |
+| Both | 0 of 60 | 3 to 5 s |
+
 ## Cost
 
 A writing unit creates two links and renames one, and each mutation reads one or two. One observer removes the links at the end of the job. It was ended
