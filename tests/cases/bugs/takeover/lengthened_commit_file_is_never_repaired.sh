@@ -6,8 +6,7 @@
 source "$(dirname "$0")/../../lib/common.sh"
 
 compile_scaled_model
-# Exports also read the snapshot. At this rate, the 65,536 records until the next one take longer than hang_timeout.
-start_job() { metacomm run --quiet --workers 2 --output out -- ./model 100000 1 100 > stdout 2> stderr & }
+start_job() { metacomm run --quiet --workers 2 --output out -- ./model 100000 1 20 > stdout 2> stderr & }
 start_job
 wait_for_saved_count out 50
 metacomm cancel out > /dev/null
