@@ -76,6 +76,22 @@ def test_input_below_an_output_directory_is_reported(workspace, model_directory)
     assert "in.txt and 1 more, as part of a declared output" in job.read_output()
 
 
+@pytest.mark.parametrize(
+    ("option", "path", "output"),
+    [
+        ("{x}.in", "{x}.in", "{x}.in"),
+        ("{x}.in:./state", "state", "state"),
+        ("{x}.in:state{unit_id}", "state{x}", "state{x}"),
+        ("{x}.in:run/{x}", "run/{x}", "run"),
+    ],
+)
+def test_input_that_is_also_an_output_reaches_the_model(workspace, model_directory, option, path, output):
+    options = ["--input", option, "--output-file", f"state={output}"]
+    script = f"mkdir -p run; echo 5 >> {path}; cat {path}"
+    job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, options=options)
+    assert list_column(job, "stdout") == ["05\n", "15\n"]
+
+
 def test_table_in_a_shared_directory_may_get_more_rows(workspace):
     options = ["--shared-input", "members.csv", "--append"]
     run_table(workspace, format_numbered_table(1), "echo", "{x}", options=options)

@@ -51,7 +51,8 @@ MemberStager::MemberStager(const MemberDefinition& definition, const WorkerDirec
       options_(std::move(options)),
       host_files_(options_.table_directory, 0),
       pinned_files_(definition, options_.site_name, options_.working_directory, options_.cache,
-                    options_.revision_key) {
+                    options_.revision_key),
+      input_templates_(ParseMemberInputTemplates(definition)) {
   const NameIndex columns(definition.column_names);
   argument_templates_ = ParseCommandTemplate(definition.command, columns);
   argument_templates_.erase(argument_templates_.begin());
@@ -174,7 +175,11 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     const SharedBytes contents =
         file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);
     // A file that --input names itself may be an output too, which the model updates in place.
-    if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0) {
+    const auto names_file = [&](const MemberInputTemplate& option) {
+      return option.RenderTarget(unit_id, cells).lexically_normal() == file.target;
+    };
+    if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0 ||
+        (scratch.IsReserved(file.target) && std::ranges::any_of(input_templates_, names_file))) {
       scratch.AddContents(file.target, contents, file.is_executable);
     } else {
       if (!input.time_ranks.empty() && !scratch.HasTarget(file.target))

@@ -66,6 +66,7 @@ class MemberStager {
   InodeSharing sharing_;
   std::optional<FileCache> scratch_cache_;  // For hard links, which cannot cross file systems.
   PinnedFiles pinned_files_;
+  std::vector<MemberInputTemplate> input_templates_;
   std::vector<TextTemplate> argument_templates_, file_templates_;
 };
 

@@ -127,6 +127,23 @@ fs::path GetDefaultTarget(const fs::path& source) {
   return path.empty() || path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
 }
 
+fs::path MemberInputTemplate::RenderTarget(uint64_t unit_id, std::span<const std::string_view> cells) const {
+  return target ? fs::path(target->Render(unit_id, cells)) : GetDefaultTarget(source.Render(unit_id, cells));
+}
+
+std::vector<MemberInputTemplate> ParseMemberInputTemplates(const MemberDefinition& definition) {
+  const NameIndex columns(definition.column_names);
+  const auto parse_template = [&](const std::string& text) {
+    return TextTemplate(text, TextTemplate::Syntax::kBraces, "--input " + text, columns);
+  };
+  std::vector<MemberInputTemplate> inputs;
+  for (const MemberInputOption& option : definition.member_inputs) {
+    inputs.push_back({parse_template(option.source)});
+    if (!option.target.empty()) inputs.back().target = parse_template(option.target);
+  }
+  return inputs;
+}
+
 LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
   if (definition.member_inputs.empty()) return {{SharedBytes(nullptr, packed)}};
   return DeserializeMemberInput(packed);
@@ -166,24 +183,16 @@ uint64_t ComputeInputVersion(const TableJob& job, std::optional<uint64_t> row_co
          1;
 }
 
-MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {
-  const NameIndex columns(job.definition.column_names);
-  const auto parse_template = [&](const std::string& text) {
-    return TextTemplate(text, TextTemplate::Syntax::kBraces, "--input " + text, columns);
-  };
-  for (const MemberInputOption& option : job.definition.member_inputs) {
-    inputs_.push_back({parse_template(option.source)});
-    if (!option.target.empty()) inputs_.back().target = parse_template(option.target);
-  }
+MemberInputReader::MemberInputReader(const TableJob& job)
+    : job_(job), inputs_(ParseMemberInputTemplates(job.definition)) {
   for (const InputFile& file : job.definition.templates) template_targets_.insert(file.target);
 }
 
-FileSelection MemberInputReader::SelectSource(const Input& input, uint64_t unit_id,
+FileSelection MemberInputReader::SelectSource(const MemberInputTemplate& input, uint64_t unit_id,
                                               std::span<const std::string_view> cells) const {
   const std::string source = input.source.Render(unit_id, cells);
   const fs::path path = fs::path(job_.working_directory) / source;
-  const fs::path target =
-      input.target ? fs::path(input.target->Render(unit_id, cells)) : GetDefaultTarget(source);
+  const fs::path target = input.RenderTarget(unit_id, cells);
   std::error_code error;
   const fs::file_type type = fs::status(path, error).type();
   FileSelection tree;
@@ -206,7 +215,7 @@ FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
   std::vector<std::string_view> cells;
   SplitPackedRow(job_.members.GetPackedRow(unit_id), cells);
   FileSelection selection;
-  for (const Input& input : inputs_) {
+  for (const MemberInputTemplate& input : inputs_) {
     FileSelection tree = SelectSource(input, unit_id, cells);
     selection.directories.merge(tree.directories);
     if (job_.keeps_input_links) selection.links.merge(tree.links);
@@ -250,7 +259,7 @@ std::map<std::string, RepeatedInput> MemberInputReader::FindRepeatedInputs() con
   uint64_t total_size = 0;
   for (uint64_t unit_id = 0; unit_id < job_.members.row_count(); ++unit_id) {
     SplitPackedRow(job_.members.GetPackedRow(unit_id), cells);
-    for (const Input& input : inputs_) {
+    for (const MemberInputTemplate& input : inputs_) {
       const uint64_t key = ComputeChecksum(AsBytes(input.source.Render(unit_id, cells)));
       if (row_counts[key]++ != kMaxUnsharedRowCount) continue;
       for (const auto& [target, source_path] : SelectSource(input, unit_id, cells).source_paths) {
@@ -294,7 +303,7 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
     sources.reserve(inputs_.size());
     std::vector<std::string_view> cells;
     SplitPackedRow(AsText(row), cells);
-    for (const Input& option : inputs_) sources.push_back(option.source.Render(unit_id, cells));
+    for (const MemberInputTemplate& option : inputs_) sources.push_back(option.source.Render(unit_id, cells));
     input = {{.packed_row = input.packed_row,
               .withholding_reason =
                   fmt::format("--input {} was modified after the run started", fmt::join(sources, " or "))}};

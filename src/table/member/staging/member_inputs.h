@@ -14,6 +14,15 @@ MemberInputOption ParseMemberInputOption(const std::string& text);
 // Returns `source` if it lies below the working directory, and otherwise its name.
 std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 
+// An --input option, with the placeholders of its paths.
+struct MemberInputTemplate {
+  TextTemplate source;
+  std::optional<TextTemplate> target;
+
+  std::filesystem::path RenderTarget(uint64_t unit_id, std::span<const std::string_view> cells) const;
+};
+std::vector<MemberInputTemplate> ParseMemberInputTemplates(const MemberDefinition& definition);
+
 class ScratchDirectory;
 
 // These members follow the serialized MemberInput, up to the last one that is not empty.
@@ -65,17 +74,12 @@ class MemberInputReader {
   Bytes PackInput(uint64_t unit_id) const;
 
  private:
-  struct Input {
-    TextTemplate source;
-    std::optional<TextTemplate> target;
-  };
-
-  FileSelection SelectSource(const Input& input, uint64_t unit_id,
+  FileSelection SelectSource(const MemberInputTemplate& input, uint64_t unit_id,
                              std::span<const std::string_view> cells) const;
   FileSelection SelectFiles(uint64_t unit_id) const;
 
   const TableJob& job_;
-  std::vector<Input> inputs_;
+  std::vector<MemberInputTemplate> inputs_;
   std::set<std::string> template_targets_;
 };
 

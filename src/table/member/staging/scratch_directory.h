@@ -26,6 +26,7 @@ class ScratchDirectory {
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
   // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
+  bool IsReserved(const std::string& target) const;
   // The reserved `target` is one file with the member's values. Those that `declaration` finds in an old
   // version must not remain in it. `declaration` must outlive this object.
   void MarkValueOutput(const std::string& target, const OutputDeclaration* declaration) {
@@ -98,7 +99,6 @@ class ScratchDirectory {
 
   // Returns false if the target is taken, or is reached through a link.
   bool ClaimTarget(const std::string& target);
-  bool IsReserved(const std::string& target) const;
   bool IsOutputAlias(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileAt(const std::string& target) const;
