@@ -108,6 +108,20 @@ def test_full_store_ends_the_run_and_a_larger_one_continues(study):
     assert len(study.list_originals()) == 16
 
 
+def test_full_store_ends_the_run_if_the_other_site_is_refused(study, workspace):
+    script = f'#!/bin/sh\n{workspace.directory}/member.sh "$1"\necho 1000 > peak.txt\n'
+    other = workspace.write_file("other.sh", script, 0o755)
+    home = {"workers": 1, "store_size": "1.5MB"}
+    study.run_job(row_count=2, home=home, away={"workers": 0, "program": [other]})
+    options = {"home": home, "away": {"workers": 1, "program": [other]}, "options": ["--append"]}
+    # A new site may save every row before its first check. After the retry, its results are held.
+    assert study.start_job(**options).process.wait(DEFAULT_TIMEOUT) in (1, 2)
+    workspace.run_metacomm("retry", "output", "--site", "away", expected_status=None)
+    job = study.run_job(1, **options)
+    assert "does not reproduce" in job.read_output()
+    assert "no store has room for the field depth" in job.read_output()
+
+
 def test_retry_deletes_the_fields_of_the_discarded_result(study, workspace):
     study.run_job()
     discarded_paths = study.list_originals("3-*")

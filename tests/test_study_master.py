@@ -351,6 +351,34 @@ def test_members_that_fit_only_a_full_site_stop_the_run_without_failing(workspac
     assert list_cells(job, "make", "value") == list("123456")
 
 
+def test_full_store_stops_the_run_if_the_other_site_is_refused(workspace):
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        command = ["./model", "{x}"]
+        shared_input = ["model"]
+        program = { away = ["OTHER"] }
+        output_column = ["value=-,shape=scalar"]
+        output_file = ["data=data,store=site"]
+        """
+    model = "#!/bin/sh\nhead -c 100000 /dev/zero > data\necho $1"
+    workspace.write_file("model", model, 0o755)
+    text = text.replace("OTHER", str(workspace.write_file("other", model + "00; sleep 1", 0o755)))
+
+    def configure_sites(away_worker_count):
+        home = {"name": "home", "workers": 1, "store_size": "350kB"}
+        return workspace.write_configuration([home, {"name": "away", "workers": away_worker_count}])
+
+    write_study(workspace, text, "x\n1\n2\n")
+    run_study(workspace, configuration=configure_sites(0))
+    # `away` saves results until it is refused, so it must need longer for the table than any check.
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 1001)))
+    job = run_study(workspace, "--append", configuration=configure_sites(1), expected_status=1)
+    assert "does not reproduce" in job.read_output()
+    assert "store_size" in job.read_output()
+
+
 def test_append_accepts_a_site_that_repeats_its_own_row(workspace, gate):
     """Only `away` reads the file of row 0, which is the reference of its check after the append."""
     text = """

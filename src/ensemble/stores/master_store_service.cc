@@ -5,6 +5,7 @@
 
 #include "base/quantity.h"
 #include "ensemble/master/contexts/reference_units.h"
+#include "ensemble/master/contexts/refused_sites.h"
 #include "ensemble/master/leases/lease_scheduler.h"
 #include "ensemble/master/run_stopped.h"
 #include "result_log/reader/result_reader.h"
@@ -168,8 +169,10 @@ void MasterStoreService::StopIfStoresAreFull(TimePoint now) {
   for (size_t site = 0; is_full && site < context_.job.sites.size(); ++site) {
     const StoreUsage usage = collector_.GetUsage(site);
     if (usage.refused_field.empty()) {
-      is_full = sites_[site].is_retired || sites_[site].is_draining ||
-                (context_.job.sites[site].worker_count == 0 && sites_[site].load.worker_count == 0);
+      is_full =
+          sites_[site].is_retired || sites_[site].is_draining ||
+          (context_.job.sites[site].worker_count == 0 && sites_[site].load.worker_count == 0) ||
+          (sites_[site].load.usable_count == 0 && HasFailedInLaunch(state_, context_.job.sites[site].name));
       continue;
     }
     is_full = !collector_.HasPendingDeletions(site) &&

@@ -1,5 +1,7 @@
 #include "study/planner/scheduler_adapter.h"
 
+#include "ensemble/master/contexts/refused_sites.h"
+
 namespace metacomm {
 namespace {
 
@@ -19,10 +21,13 @@ SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now
     const bool is_connected = record.contact == SiteContact::kConnected;
     const bool is_lost = record.is_retired || log_.steering.IsSiteAbandoned(index);
     const uint64_t worker_count = std::max<uint64_t>(record.max_worker_count, job_.sites[index].worker_count);
+    // The free space of a site whose workers are refused must not keep the run waiting.
+    const bool is_refused = record.load.usable_count == 0 && HasFailedInLaunch(log_, job_.sites[index].name);
+    const bool takes_units = !is_refused && !log_.steering.IsSiteDraining(index);
     survey.sites.push_back({.contact = is_lost        ? PlannerSite::Contact::kLost
                                        : is_connected ? PlannerSite::Contact::kReachable
                                                       : PlannerSite::Contact::kSilent,
-                            .worker_count = log_.steering.IsSiteDraining(index) ? 0 : worker_count,
+                            .worker_count = takes_units ? worker_count : 0,
                             .unit_count = record.leases.units().size(),
                             .has_usable_workers = record.load.usable_count > 0});
     if (is_connected) {
