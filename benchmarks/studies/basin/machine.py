@@ -79,6 +79,7 @@ def run_machine(
             time.sleep(max(0, launch_time + outage_end - time.time()))
             signal_descendants(signal.SIGKILL)
             process.wait()
+            psutil.wait_procs(psutil.Process().children(recursive=True), 10)  # They hold the job's ports.
     finally:
         signal_descendants(signal.SIGKILL)
     return 1

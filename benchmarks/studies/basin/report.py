@@ -107,6 +107,21 @@ def count_busy_cores(run: Run, is_included: numpy.ndarray, ends: numpy.ndarray) 
     return changes.cumsum(axis=1)
 
 
+def sample_cores(run: Run, key: str, defaults: numpy.ndarray) -> numpy.ndarray:
+    """By site and step, from the master's status. `defaults` apply while an outage makes that stale."""
+    counts, statuses = defaults.copy(), run.find_events("status")
+    times = numpy.arange(defaults.shape[1]) * STEP_SECONDS
+    for index, name in enumerate(SITE_NAMES if statuses else []):
+        samples = [(event["status"]["sites"][index].get("resources") or {}).get(key, 0) for event in statuses]
+        is_current = numpy.ones(len(times), bool)
+        for start, end in (run.basin.plan.outages.get(site, (0, 0)) for site in (SITE_NAMES[0], name)):
+            is_current &= (times < start) | (times >= end)
+        counts[index, is_current] = numpy.interp(
+            times[is_current], [event["time"] for event in statuses], samples, 0
+        )
+    return counts
+
+
 def print_table(title: str, rows: list[list[object]]) -> None:
     lines: list[Sequence[object]] = [title.split("; "), ["---"] * len(title.split("; ")), *rows]
     print("".join("| " + " | ".join(map(str, line)) + " |\n" for line in lines))
@@ -137,7 +152,12 @@ def print_core_time(run: Run) -> None:
         "Interrupted executions, at half their length": count_busy_cores(run, ~is_complete, nominal_ends) / 2,
         "Hosts that are down": total - available,
     }
-    parts["Waiting"] = total - sum(parts.values())
+    running = sum(parts.values()) - parts["Hosts that are down"]
+    parts["Assigned, but not running: staging and storing"] = (
+        sample_cores(run, "used_core_count", running) - running
+    )
+    parts["Between allocations"] = available - sample_cores(run, "core_count", available)
+    parts["Idle"] = total - sum(parts.values())
     work = first.sum(axis=0).cumsum()
     step = numpy.searchsorted(work, 0.9 * work[-1])
     rows: list[list[object]] = []
