@@ -89,17 +89,18 @@ TEST(StudyPlacementTest, RowWithALongReaderStartsBeforeItsTurn) {
 TEST(StudyPlacementTest, NeitherALongMemberNorShortReadersWaitForAllLargerOnes) {
   // The column "second" has the cores of the first stage. All rows but the last need a whole host.
   std::vector<std::pair<double, double>> cells;
-  cells.reserve(500);
-  for (int index = 0; index < 500; ++index) cells.emplace_back(1 + index % 3, 4);
+  cells.reserve(2000);
+  for (int index = 0; index < 2000; ++index) cells.emplace_back(1 + index % 3, 4);
   cells.back() = {60, 1};
   TwoStageStudy study = MakeTwoStageStudy(cells, false, MakeStudySites({1}));
+  study.shape.sites[0].worker_count = 64;
   study.definition.stages[0].job.definition.column_names = {"first", "second", "group"};
   study.definition.stages[0].job.resources = {{"cores", "{second}"}};
-  for (uint32_t index = 0; index < cells.size(); ++index) study.shape.members[{1, index}].seconds = 0.05;
+  for (uint32_t index = 0; index < cells.size(); ++index) study.shape.members[{1, index}].seconds = 1;
   StudyModel model(study.definition, study.shape);
-  // The whole hosts take 250 s, and the long member 15 s more.
-  EXPECT_TRUE(model.RunUntil(295));
-  EXPECT_LT(model.peak_store_size(), 30 * kStudyGridSize);
+  // The whole hosts take 250 s, and the readers 31 s.
+  EXPECT_TRUE(model.RunUntil(310));
+  EXPECT_LT(model.peak_store_size(), 32 * kStudyGridSize);
 }
 
 TEST(StudyPlacementTest, SitesGetWholeGroupsByTheirSpeed) {
