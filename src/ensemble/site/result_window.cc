@@ -5,6 +5,9 @@ namespace {
 
 // The results that may wait for a path about which nothing is known.
 constexpr double kMinResultWindowSize = 2 << 20;
+// In bytes per second, the slowest link that is supported. If commits take longer than the round trip, as
+// with replica_sites, tiny results measure only their own rate, and a window for that would lower it further.
+constexpr double kMinPathRate = 256e3 / 8;
 
 }  // namespace
 
@@ -20,9 +23,10 @@ Duration ResultWindow::JudgeBacklog(uint64_t backlog_size, bool is_outage, TimeP
 
 uint64_t ResultWindow::CountStartableUnits(const SiteLoad& load, uint64_t backlog_size,
                                            Duration round_trip_time) const {
-  const double window_size = result_path_.GetWindowSize(
-      std::max(directive_.unit_time + timings_.GetResponseTime(round_trip_time, window_scale_),
-               FromSeconds(directive_.durations.finish_seconds / 4)));
+  const Duration latency = directive_.unit_time + timings_.GetResponseTime(round_trip_time, window_scale_);
+  const double window_size = std::max(
+      result_path_.GetWindowSize(std::max(latency, FromSeconds(directive_.durations.finish_seconds / 4))),
+      kMinPathRate * ToSeconds(latency));
   const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
   // Workers that are slower than the path must not wait for the backlog that an outage has left.
   const PathRate rate = result_path_.GetRate();

@@ -29,5 +29,18 @@ TEST_F(ResultWindowTest, BacklogOfAnOutageDoesNotCountUntilItIsDelivered) {
   EXPECT_EQ(CountUnits(100 << 20), 0);
 }
 
+// The mean result size of a study includes its partials, which are far larger than the members' results.
+TEST_F(ResultWindowTest, SlowCommitsOfTinyResultsLeaveRoomForAllWorkers) {
+  const SiteDirective directive{.unit_time = 2s, .result_size = 2000};
+  ResultWindow window(directive, timings_);
+  for (TimePoint now(1h); now < TimePoint(1h + 10s); now += 500ms) {
+    window.UpdatePath(140, 1ms, now);
+    window.RecordDelivery(140);
+    window.UpdatePath(0, 1ms, now + 200ms);
+  }
+  ASSERT_TRUE(window.GetRate().is_capacity);
+  EXPECT_GE(window.CountStartableUnits({.usable_count = 32}, 0, 1ms), 32);
+}
+
 }  // namespace
 }  // namespace metacomm
