@@ -51,7 +51,7 @@ def test_history_keeps_every_promise(workspace, name, seed):
     violations = {}
     try:
         violations = find_violations(scenario.record_history(), checks)
-    except Exception:
+    except BaseException:
         violations["incomplete"] = [traceback.format_exc()[:2000]]
         raise
     finally:
