@@ -16,7 +16,7 @@ Each execution draws a random *token*, and records it with the sum of its inputs
 summarizes them twice. So each final number names the executions that it came from, and the checks need no reference run. One seed in four has a deterministic model, one in three side effects, one in three
 expiring allocations, and two in three stores of 200 or 400 kB for up to 2.2 MB of temporary data.
 
-`tests/test_sweep_checks.py` doctors a record for each new check. The older checks have such tests too, except those of additions, checkpoints and members.
+`tests/test_sweep_checks.py` doctors a record for each new check, and for those of additions and checkpoints. The other checks had such tests.
 
 ## Promises
 
@@ -57,12 +57,12 @@ steering commands that only the losing site of a `takeover` has confirmed; real 
 
 | | Symptom | Cause | Outcome |
 |---|---|---|---|
-| 1 | **Wrong result, status 0.** After a two-site `takeover`, row 1 of a stage had the result of row 8. It was in the first such study that ended. | The old master had added units that the other site's log lacked. The new one gave those ids other inputs, and accepted the returning site's results. A launch guards against that with a generation, but a takeover is no launch. Any job that adds units was open to it. | Fixed: each master after a takeover begins that generation. |
+| 1 | **Wrong result, status 0.** After a two-site `takeover`, row 1 of a stage had the result of row 8. It was in the first such study that ended. | The old master had added units that the other site's log lacked. The new one gave those ids other inputs, and accepted the returning site's results. A launch guards against that with a generation, but a takeover is no launch. By reading, any job that adds units was open to it. | Fixed: each master after a takeover begins that generation. |
 | 2 | A job at two sites stalled for good, after the site with the moved master had rebooted. | Its holders wait for a master's files, and the other site was never elected. | Fixed: it is elected with their pre-votes, if none of them can lead. |
 | 3 | Rows that an export showed as `skipped` later ran. | The planner knew that they were provisional, and the readers could show that, but `StudyState` passed it on only for rows with results. | Fixed. `metacomm status` still counts them as skipped. |
 | 4 | A study of 324 members had made 3,173 executions, and did not end. | Its results vary. Full stores released the data of replaced members, whose repetitions then discarded each other's partial summaries. | Fixed: from the eighth replacement on, the data stays. |
 | 5 | A study with two full stores stayed `stalled`, with a warning that names one of them. | Probably: one site kept starting a member whose write was refused, so the planner never saw an idle job. The other started none, so it never refused a write, which the second rule for a stop needs. | Open, and in the known issues. |
-| 6 | One stored file too many at the end | A second execution's, probably written as the run ended. | Open. It is a leak until the next run or `clean`. |
+| 6 | One stored file too many at the end | A second execution's, probably written as the run ended. | Open. It takes space, and no reader sees it. |
 | 7 | `export` refused the given-up log of a site other than the first. | That copy lacks `table.bin`. | The manual says to copy it. |
 
 For 4, the planner's simulation had the same loop with 150 rows, two summaries and stores of 30 fields: in three of four seeds it had not ended after 2,500 steps, with up to 27 units for one member.
@@ -75,6 +75,3 @@ These were errors of the check:
 - The job of a killed script goes on, as documented.
 - On one machine, a reader of the output directory reaches the master's log during a cut.
 - The older MPI scenario killed one rank three times within a task, which rightly ends the job. It now has `max_attempts = 100`.
-
-## Runs
-

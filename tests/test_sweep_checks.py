@@ -1,8 +1,8 @@
-"""Each check of history/sweep.py must detect a history that was doctored to break its promise."""
+"""Each check of the sweep, of additions and of checkpoints must detect a doctored history."""
 
 import copy
 
-from history import pool_checks, study_checks, two_site_checks
+from history import addition_scenario, checkpoint_scenario, pool_checks, study_checks, two_site_checks
 from history.record import History, assert_doctored_histories_are_detected, record_event
 
 TOKENS = {"runoff": [11, 12, 13, 14, 15], "flood": [None, 600, 1700, 800, 90], "annual": [31, 32]}
@@ -159,3 +159,47 @@ def test_every_check_detects_a_doctored_pool(tmp_path):
         (set_value("exit", "exit_status", value=1), pool_checks.check_exit_statuses),
     ]
     assert_doctored_histories_are_detected(make_history(tmp_path, events), pool_checks.POOL_CHECKS, cases)
+
+
+def test_every_check_detects_doctored_additions(tmp_path):
+    outcomes = [("outcome", {"unit": unit, "execution": 10 + unit, "has_own_input": True}) for unit in (0, 1)]
+    rows = [{"unit_id": unit, "execution_id": 10 + unit} for unit in (0, 1)]
+    history = make_history(
+        tmp_path, [*outcomes * 2, ("revision", {"unit_count": 2}), ("export", {"rows": rows})]
+    )
+    for outcome in history.select("outcome")[:2]:
+        outcome.process = "earlier"
+
+    def skip_outcome(history):
+        del history.events[0]
+
+    def replace_outcome(history):
+        history.events[1].execution = 5
+
+    cases = [
+        (set_value("outcome", "has_own_input", value=False), addition_scenario.check_own_inputs),
+        (skip_outcome, addition_scenario.check_one_order),
+        (replace_outcome, addition_scenario.check_discarded_outcomes),
+        (set_value("export", "rows", 1, "execution_id", value=5), addition_scenario.check_final_results),
+    ]
+    assert_doctored_histories_are_detected(history, addition_scenario.ADDITION_CHECKS, cases)
+
+
+def test_every_check_detects_doctored_checkpoints(tmp_path):
+    digest = checkpoint_scenario.STEP_COUNT * sum(range(checkpoint_scenario.CELL_COUNT))
+    row = {"unit_id": 0, "unit": 0, "version": 1, "digest": digest, "restart_count": 1, "restarts": 1}
+    attempt = {"unit": 0, "origin_time": 2e9}
+    events = [
+        ("retry_start", {"units": [0]}),
+        ("retry", {"exit_status": 0}),
+        ("start", attempt),
+        ("load", attempt | {"version": 1, "state_unit": 0, "state_version": 1}),
+        ("export", {"rows": [row | attempt], "unit_count": 1}),
+    ]
+    cases = [
+        (set_value("load", "state_version", value=2), checkpoint_scenario.check_loaded_states),
+        (set_value("export", "rows", 0, "digest", value=0), checkpoint_scenario.check_exact_results),
+        (set_value("retry_start", "time", value=3), checkpoint_scenario.check_generations),
+    ]
+    history = make_history(tmp_path, events)
+    assert_doctored_histories_are_detected(history, checkpoint_scenario.CHECKPOINT_CHECKS, cases)
