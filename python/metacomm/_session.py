@@ -159,9 +159,10 @@ class Session:
             self.client.send_request("discard_unstarted_call")
         if not self.is_enclosed:
             self.job.environment = dict(os.environ)
-        is_empty = not self.must_start and not (self.output_directory / FIRST_CALL_FILE).exists()
+        first_call_path = self.output_directory / FIRST_CALL_FILE
+        is_empty = not self.must_start and not first_call_path.exists()
         if is_empty and isinstance(self.job, LaunchedJob):
-            self.must_start = restore_stored_calls(self.client, self.job)
+            self.must_start = restore_stored_calls(self.client, self.job, first_call_path)
         shared_strings = list_strings(dict(self.shared or {}))
         job_state = JobState(
             self.job.working_directory,
@@ -172,7 +173,7 @@ class Session:
         )
         self.translator = open_translator(self.client, self.output_directory, job_state)
         self.functions = FunctionCache(job_state)
-        self.has_earlier_calls = (self.output_directory / FIRST_CALL_FILE).exists()
+        self.has_earlier_calls = first_call_path.exists()
         self.check_command_line()
 
     def make_refusal(self, message: str) -> RefusedError:

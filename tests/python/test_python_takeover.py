@@ -148,10 +148,12 @@ def test_script_with_other_inputs_does_not_replace_the_call_of_a_lost_directory(
     script.hold_path.unlink()
     wait_until(lambda: not script.hosts.find_processes(*HOSTS))
 
-    process = script.start(first_item=1100)
-    assert process.wait(DEFAULT_TIMEOUT) == 1
-    assert "had another input at index 0" in process.log_path.read_text()
-    assert call_path.read_bytes() == original_call
+    # The first attempt leaves the run's id, but no log.
+    for _ in range(2):
+        process = script.start(first_item=1100)
+        assert process.wait(DEFAULT_TIMEOUT) == 1
+        assert "had another input at index 0" in process.log_path.read_text()
+        assert call_path.read_bytes() == original_call
     process = script.start()
     assert process.wait(DEFAULT_TIMEOUT) == 0, process.log_path.read_text()
     assert process.log_path.read_text() == "correct values\n"

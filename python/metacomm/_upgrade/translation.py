@@ -79,7 +79,7 @@ class CallTranslator:
             )
 
 
-def restore_stored_calls(client: Client, job: LaunchedJob) -> bool:
+def restore_stored_calls(client: Client, job: LaunchedJob, first_call_path: Path) -> bool:
     """Returns whether the directory was lost, and the replicas have its run.
 
     The script must then match their first call, since a master elsewhere may send its results at any time.
@@ -90,7 +90,8 @@ def restore_stored_calls(client: Client, job: LaunchedJob) -> bool:
     run_path = job.output_directory / RUN_FILE
     had_run = run_path.exists()
     job.restore_calls(job.options[job.options.index("--config") + 1])
-    is_restored = run_path.exists() and not had_run
+    # An earlier attempt may have restored the run's id, and ended before it had a log.
+    is_restored = run_path.exists() and (not had_run or first_call_path.exists())
     if not is_restored and not client.send_request("needs_translation")[0]:
         client.send_request("discard_unstarted_call")
     return is_restored
