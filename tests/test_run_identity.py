@@ -295,3 +295,12 @@ def test_stale_file_handles_are_opened_again(workspace, program, compile_program
     status = job.get_status()
     assert (status["state"], status["saved_count"], status["exit_status"]) == ("complete", UNIT_COUNT, 0)
     assert "Stale" not in "".join(path.read_text() for path in job.output_directory.glob("logs/*"))
+
+
+def test_empty_directories_that_a_removed_run_has_left_are_no_foreign_files(workspace):
+    options = {"options": ["--workers", 1, "--table", workspace.write_file("rows.csv", "x\n1\n")]}
+    foreign_path = workspace.write_file("output/run/code/model.c", "")
+    assert "has not written" in workspace.run_job("echo", "{x}", expected_status=2, **options).read_output()
+    foreign_path.unlink()
+    (workspace.directory / "output/workers/environments").mkdir(parents=True)
+    workspace.run_job("echo", "{x}", **options).verify_results()

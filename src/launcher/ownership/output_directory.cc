@@ -39,6 +39,8 @@ void RefuseForeignFiles(const Path& directory) {
                              "shared-inputs"};
   std::error_code is_missing;
   for (const auto& entry : std::filesystem::directory_iterator(directory / kRunDirectory, is_missing)) {
+    // A process of a run whose output directory was removed may have created it again.
+    if (entry.is_directory(is_missing) && std::filesystem::is_empty(entry.path(), is_missing)) continue;
     // A script, or an agent that was started manually, may have come first.
     if (entry.path().string().find(kLockExtension) == std::string::npos && !entry.is_socket(is_missing))
       names.emplace_back(kRunDirectory);
