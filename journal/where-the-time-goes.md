@@ -11,7 +11,79 @@ tracer, and three logs of 41 GB.
 The question for its repetition: does it still reach 95%, and are the master and the gateways within their memory goals, now that the log is compressed and the master's
 predictions are smaller? The smallest set of machines that holds it is the earlier one, with fewer cores for two replicas.
 
-## The run
+## The latest run
+
+One run at full size, at commit 111db164 with the [log's change](nothing-is-slower.md) of e53a12e1. It had 31 virtual machines with 128 cores, and took 73 core-hours. The job and the faults were those of
+[the run at 280aca2e](#the-run-at-280aca2e). All logs were on disks, and the second master had 4 cores instead of 8. Each of the 2,000,000 members has one result, and every field equals a recomputation.
+
+**It misses the goal: 1,608 s, or 91.1% of the limit of 1,465 s.** Link time is 1,358 s at a compression of 4.7x, and the longest member takes 92 s.
+
+| Phase of the 640 hosts | 50% | 90% | All | Tail |
+|---|---|---|---|---|
+| Start: all its workers compute | 15.0 s | 20.1 s | 22.7 s | 2.6 s |
+| Dispatch: its last unit has started | 1,597.4 s | 1,598.9 s | 1,599.0 s | 0.1 s |
+| Computing: its last result is complete | 1,604.8 s | 1,606.3 s | 1,608.4 s | 2.1 s |
+| Saving: its last result is durable | 1,605.2 s | 1,606.3 s | 1,608.4 s | 2.1 s |
+| Shutdown: its agent has exited | 1,612.3 s | 1,613.7 s | 1,615.5 s | 1.8 s |
+
+| Request | Count | Median | 99% | Worst |
+|---|---|---|---|---|
+| A result of x86, from its end until durable | 547,658 | Below the clocks' error | 6.5 s | 17.9 s |
+| The same of arm | 571,330 | 124 ms | 6.1 s | 18.4 s |
+| The same of legacy | 881,012 | 320 ms | 63.0 s | 83.5 s |
+| A worker, from the end of a unit to its next | 1,902,615 | 3.9 ms | 89 ms | |
+| A unit, from its host's silent death to its re-issue | 1,520 | 17.4 s | 17.7 s | **71.8 s** (goal 30) |
+| A unit, from its allocation's end to its re-issue | 3,632 | 0.2 s | 0.9 s | 40.5 s |
+
+| All workers' time | Share | At 280aca2e |
+|---|---|---|
+| Computing results that were saved | 91.09% | 96.53% |
+| Computing duplicates, losing copies, and units whose host died or expired | 0.26% | 0.27% |
+| Between two units | **2.24%** | 0.08% |
+| Waiting for the start | 0.74% | 0.77% |
+| Before a new allocation's first unit, after an old one's last, or dead | **5.19%** | 1.10% |
+| Waiting for the others, after the last unit has started | 0.48% | 1.25% |
+
+| The busiest thread of | Computing | Sending, receiving | Disk | Waiting for a processor | For another thread | For a message or timer |
+|---|---|---|---|---|---|---|
+| A worker | 92.6% | 0.0% | 0.0% | 0.0% | 7.4% | 0.0% |
+| x86's dispatcher | 33.2% | 3.6% | 0.0% | 6.1% | 0.4% | 56.7% |
+| Legacy's first dispatcher | 34.1% | 3.4% | 0.0% | 7.5% | 0.4% | 54.5% |
+| Its other gateway, and second dispatcher | 24.6% | 2.4% | 0.0% | 11.9% | 0.9% | 60.1% |
+| Arm's dispatcher | 24.5% | 1.9% | 0.0% | 1.8% | 0.0% | 71.7% |
+| The first master | 36.0% | 6.9% | 0.5% | 7.3% | 0.0% | 49.3% |
+| The second master | 39.9% | 6.3% | 0.5% | 6.2% | 0.1% | 47.0% |
+| Its log's writer | 1.9% | 0.4% | 28.2% | 5.6% | 62.3% | 1.6% |
+| The replica that stayed one | 7.0% | 4.3% | 0.4% | 0.2% | 0.0% | 88.1% |
+
+A master had at most 84 MB (goal 96; 228 before), and a gateway 505 MB (goal 512). The log has 19 GB for 40 GB of results. The last results were ordinary members that started last.
+
+### Why legacy ran out of units
+
+The workers waited; no machine or link was busy. Until 1,360 s all sites were 94 to 100% busy outside the start and the faults. From then on legacy, with 47% of the workers, was 8% busy. With
+its workers, the 181,000 members that were unsaved would have taken about 135 s, for an end near 1,510 s.
+
+| Second | Queued at x86 | At legacy | At arm | The ETA, s |
+|---|---|---|---|---|
+| 1,008 | 359,255 | 148,149 | 122,309 | 540 |
+| 1,211 | 253,371 | 57,736 | 44,535 | 354 |
+| 1,351 | 132,274 | 2,823 | 36,200 | 293 |
+| 1,363 | 43,588 | 0 | 39,750 | 271 |
+| 1,376 | 103,704 | 0 | 46,436 | 260 |
+| 1,449 | 84,207 | 0 | 23,677 | 192 |
+| 1,501 | 23,079 | 0 | 19,221 | 115 |
+| 1,514 | 50,765 | 0 | 20,199 | 104 |
+
+Measured: from 1,070 s legacy got few leases, although the link towards it carried only about 25 kB/s of 2.5 MB/s. The ETA was that of x86, arm and legacy's queue alone, while legacy still saved 640 results a second. So
+the planner gave legacy a small share, and not for its workers or its results. Twice it recalled tens of thousands of units from x86, and within seconds leased them to x86 and arm again.
+
+Inferred from the code, and not confirmed: that leaves the third term of `SiteForecast::CountSavedWithin`, the input path. `TransferModel` takes two confirmations that are 90 ms later than the round trip as a queue, and then the
+rate of those small samples as the capacity. A site of 9,600 workers reports only every 500 ms, or 40 ms at best, and its reports share a link that results fill. A low capacity makes the share and the next samples smaller still. It is forgotten
+after an idle time, which would explain the two recalls. The status does not show the estimate, and the run at 280aca2e had the same rule, so this may be chance and no regression.
+
+It is not fixed. Next: give `JobModel` late reports to reproduce it, and let only a sample that fills the window lower a capacity. No estimate should be below `kMinRate`. The re-issue of 72 s was not examined.
+
+## The run at 280aca2e
 
 One run at full size, at commit 280aca2e: 2 million members and 40 GB, on 640 hosts of 32 sleeping workers at three sites. It had 31
 virtual machines with 136 cores, 20 of them for the hosts, and took 63 core-hours. Their network has packets of 9,000 bytes, and is slower and less even
@@ -166,4 +238,4 @@ at 220 s, and without a cut. Every field was correct.
 It took 411 s for a limit of 366 s. Its 44 s of loss are the same start and tail as the full run's, and 11 s for a host that died at 384 s, after the last start: one of its units had no copy, and ran
 again after the timeout. The cause of that missing copy was not examined. Fix 4 does not show at this size, and was not measured at the full one.
 
-So the links are now the whole tail, and the next thing to change. The full run has not been repeated.
+So the links are now the whole tail, and the next thing to change.
