@@ -50,9 +50,10 @@ def check_restart_bound(history):
     starts = history.group_by("rank", "rank_start")
     timeout = history.get_last("scenario").reissue_timeout
     for fault in faults:
+        if (fault.action, fault.role) != ("kill", "worker"):
+            continue
         # The signal arrives between time and end_time. After the last answer, its rank may have finished.
-        is_late = history.select("answer")[-1].time < fault.end_time
-        if (fault.action, fault.role) != ("kill", "worker") or is_late:
+        if history.select("answer")[-1].time < fault.end_time:
             continue
         deadline = fault.end_time + timeout
         is_disturbed = any(
