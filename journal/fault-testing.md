@@ -205,3 +205,20 @@ About 1,900 runs of end-to-end tests, at a load average of 150 to 360 on 32 core
 Three causes remain. A sync that takes more than 2.5 s moves the master in the tests with `reissue_timeout = "3s"`, and a few of them
 name its host. A refused worker that needs more than 2 s to exit counts as started, so `metacomm worker` restarts it for ever. And
 `syncfs`, which 64 or more shared files take, waits for the writes of every process on that file system.
+
+## Builds beside the tests
+
+CI ran clang-tidy and the portable builds beside the tests, at idle priority, and took 22 minutes. On a slower machine it took 29, and five tests failed: two for faults of the product
+(the status's counts above, and [room-for-folds.md](room-for-folds.md)), and three for [deadlines](case-deadlines.md). Idle priority orders only the processes of one kernel. It does not
+share out the disk, the caches, or the processor time that a virtual machine gets from its host.
+
+| Option | Verdict |
+|---|---|
+| Each stage of tests has the machine to itself | Chosen. It costs about 10 minutes, and misses the goal of 18 by more. Races are now sought under load on purpose, and not by CI. |
+| Repeat a failed test | No. Most such failures were faults of the product. |
+| Keep the tests' files in memory | Not needed: at a load average of 300, the worst of 2,163 syncs took 0.6 s. It would also test another file system than users have. |
+
+Two runs of the end-to-end tests at a load average of 200 to 400 had 10 failures in about 3,000 tests. Two are unexplained, and neither recurred:
+
+- After its agent and its `srun` were killed, a restarted agent did not confirm the job's stop, and its held Slurm job stayed. 80 repetitions passed, 60 of them on two cores.
+- A job was refused for a switched link to its program, although it should have kept the first target. 25 repetitions passed.
