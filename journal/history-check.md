@@ -62,8 +62,11 @@ steering commands that only the losing site of a `takeover` has confirmed; real 
 | 3 | Rows that an export showed as `skipped` later ran. | The planner knew that they were provisional, and the readers could show that, but `StudyState` passed it on only for rows with results. | Fixed. `metacomm status` still counts them as skipped. |
 | 4 | A study of 324 members had made 3,173 executions, and did not end. | Its results vary. Full stores released the data of replaced members, whose repetitions then discarded each other's partial summaries. | Fixed: from the eighth replacement on, the data stays. |
 | 5 | A study with two full stores stayed `stalled`, with a warning that names one of them. | Probably: one site kept starting a member whose write was refused, so the planner never saw an idle job. The other started none, so it never refused a write, which the second rule for a stop needs. | Open, and in the known issues. |
-| 6 | One stored file too many at the end | A second execution's, probably written as the run ended. | Open. It takes space, and no reader sees it. |
+| 6 | One stored file too many at the end, in two studies | One was a second execution's, probably written as the run ended. The other was not traced. | Open. It takes space, and no reader sees it. |
 | 7 | `export` refused the given-up log of a site other than the first. | That copy lacks `table.bin`. | The manual says to copy it. |
+| 8 | In three studies at two sites, a member ran without its cores, memory and GPUs, and twice shared a GPU. | By reading: these were site checks, and a new master knows the classes of open units only. | Open, and in the known issues. Outside failure 1, no such result was saved. |
+| 9 | After `rm -rf` of a running job's output directory, the command was refused for foreign files. | A process of the old job had created `run/code` again. | Fixed: an empty directory is no foreign file. |
+| 10 | One of 20 tables at three sites ended with status 3, "before this directory had all of its results". The master had moved, and no fault was active. | Not confirmed. The output directory had the whole log, and `verify` passed. Probably the end's notice was compared with an outdated position of that log. | Open. The message says to repeat the command. `test_site_history.py` has this scenario, so it may fail by chance. |
 
 For 4, the planner's simulation had the same loop with 150 rows, two summaries and stores of 30 fields: in three of four seeds it had not ended after 2,500 steps, with up to 27 units for one member.
 With the limit, no member had more than 10, and one of the four stopped for lack of space. Stores of 6 or 10 fields never looped. A limit of 5 was the first guess, but
@@ -75,3 +78,23 @@ These were errors of the check:
 - The job of a killed script goes on, as documented.
 - On one machine, a reader of the output directory reaches the master's log during a cut.
 - The older MPI scenario killed one rank three times within a task, which rightly ends the job. It now has `max_attempts = 100`.
+- `check_restart_bound` read a field that a host's fault lacks, so the MPI histories with lost hosts failed for every seed.
+
+## Runs
+
+All on one machine of 32 cores that also ran other tests, with a load average of 60 to 350 at first, and about 20 to 60 in the last two series. The first scenarios were developed on 111db164.
+
+| Commit | Scenarios | Histories | Faults | Failed, with the number above |
+|---|---|---|---|---|
+| 111db164 and later | The sweep | 72 | Over 300 | 1 to 7, and errors of the check |
+| | Hosts | 12 | 26 | None |
+| | `test_history.py` | 53 | Not counted | One error of the check |
+| d48af1e3 | The sweep | 40 | 191 | Two: 8 |
+| | Hosts | 40 | 112 | None |
+| | `test_history.py` | 72 | Not counted | One: 9. Seven for an error of the check |
+| **1fb30059**, with the last fixes | The sweep, seeds 1200 to 1208 | 45 | 211 | Two: 6 and 10 |
+| | Hosts, seeds 57000 to 57021 | 22 | 63 | None |
+| | `test_history.py` and `test_member_history.py`, from seed 57000 | 55 | Not counted | None |
+
+The last sweep had 6,128 exports, 46 takeovers by command, 528 provisional results that a reader saw and that were later replaced, two stops for full stores, and 5,616 fetched fields.
+After the fixes of 1 and 3, no history had a lost, changed or wrong result. Failures 5 and 8 did not recur in the last sweep, but nothing was done about them.
