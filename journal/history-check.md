@@ -66,7 +66,7 @@ steering commands that only the losing site of a `takeover` has confirmed; real 
 | 7 | `export` refused the given-up log of a site other than the first. | That copy lacks `table.bin`. | The manual says to copy it. |
 | 8 | In three studies at two sites, a member ran without its cores, memory and GPUs, and twice shared a GPU. | By reading: these were site checks, and a new master knows the classes of open units only. | Open, and in the known issues. Outside failure 1, no such result was saved. |
 | 9 | After `rm -rf` of a running job's output directory, the command was refused for foreign files. | A process of the old job had created `run/code` again. | Fixed: an empty directory is no foreign file. |
-| 10 | One of 20 tables at three sites ended with status 3, "before this directory had all of its results". The master had moved, and no fault was active. | Not confirmed. The output directory had the whole log, and `verify` passed. Probably the end's notice was compared with an outdated position of that log. | Open. The message says to repeat the command. `test_site_history.py` has this scenario, so it may fail by chance. |
+| 10 | One of 20 tables at three sites ended with status 3, "before this directory had all of its results". The master had moved, and no fault was active. | The output directory had the whole log. The holders stop hearing the origin at the end, and the master's supervisor then tells it over ssh that it lacks results. An ordinary `run` resumes by itself; one that has joined by `--append` does not. | Open. Repeat the command. A directed test had it in 5 of 24 runs with ssh between sites, and in 0 of 15 without. The seeds of `test_site_history.py` have neither that ssh nor an append, and had it in 0 of 45 runs. Ignoring a silence that begins after the outcome left 2 of 74. |
 
 For 4, the planner's simulation had the same loop with 150 rows, two summaries and stores of 30 fields: in three of four seeds it had not ended after 2,500 steps, with up to 27 units for one member.
 With the limit, no member had more than 10, and one of the four stopped for lack of space. Stores of 6 or 10 fields never looped. A limit of 5 was the first guess, but
