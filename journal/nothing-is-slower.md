@@ -76,8 +76,24 @@ Idle and verified, three alternating runs, each in its order. [performance.md](.
 | 40,000 grids of the workload `depth`: seconds | 3.6, 3.6, 3.4 | 3.7, 3.7, 3.5 |
 | The log; the master's memory | 764 MiB; 19 MB | 138 MiB; 26 MB |
 
+### Whole jobs
+
+Idle and verified, in two series of three alternating rounds. The first version and 0.4.0's `link-hydrograph32` ran under their own suites, because they refuse a setting of the current one.
+
+| | b649c1b5 | d48af1e3, beside it | 0.4.0 | f21bd28a, beside it |
+|---|---|---|---|---|
+| `main`, s | 77.0, 76.3, 77.1 | 65.7, 65.8, 65.4 | 66.2, 66.2, 66.2 | 66.2, 65.7, 65.5 |
+| Its processor time per unit, ms | | 7.1, 7.4, 7.0 | 6.8, 6.9, 7.3 | 7.3, 6.9, 7.1 |
+| The machine's processor seconds, with verification | 138, 134, 149 | 168, 172, 164 | | |
+| `link-hydrograph32 --scale 0.5`, remote results/s | 231, 228, 230 | 780, 773, 757 | 767, 755, 747, beside d48af1e3 | 747, 770, 749 |
+| `tiny --scale 0.3`, s | 19.9, 19.8, 19.7 | 19.2, 19.3, 19.2 | 19.2, 19.2, 19.2 | 19.2, 19.2, 19.3 |
+| The machine's processor seconds, with verification | 254, 248, 245 | 123, 104, 118 | | |
+
+The first version's runs waited 47 to 105 processor seconds for the machine's host, and the others at most 13. `main` takes a fifth more processor time than it did then, mostly in the gateways.
+
 ## What stands in the way
 
+- **[The full-size run](where-the-time-goes.md#the-latest-run)** reaches 91.1%, where it had 96.5%.
 - **The check** is most of the master's remaining increase for random bytes, and the 1 to 1.5 s before the exit. It reads each byte back through the page cache, at 0.75 processor seconds per GB.
 - **`noisy`** is the codec's worst case: 3 processor seconds per GB save a quarter. Batches that wait are in the loop's malloc arena, and their records in those of the threads, so the master keeps two peaks of up to 32 MB. One
   arena would join them, but the master is the user's process, whose own threads would then share one lock. So the goal is raised by that much.

@@ -81,6 +81,9 @@ Inferred from the code, and not confirmed: that leaves the third term of `SiteFo
 rate of those small samples as the capacity. A site of 9,600 workers reports only every 500 ms, or 40 ms at best, and its reports share a link that results fill. A low capacity makes the share and the next samples smaller still. It is forgotten
 after an idle time, which would explain the two recalls. The status does not show the estimate, and the run at 280aca2e had the same rule, so this may be chance and no regression.
 
+`TransferModel` by itself does show the first step. Given leases of 2 kB on an idle path with a round trip of 160 ms, each confirmed 100 or 300 ms late, it reports a capacity of 20 or 6.7 kB/s. Without the delay it reports none.
+That does not prove that this happened in the run.
+
 It is not fixed. Next: give `JobModel` late reports to reproduce it, and let only a sample that fills the window lower a capacity. No estimate should be below `kMinRate`. The re-issue of 72 s was not examined.
 
 ## The run at 280aca2e
