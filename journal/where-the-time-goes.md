@@ -11,6 +11,8 @@ tracer, and three logs of 41 GB.
 The question for its repetition: does it still reach 95%, and are the master and the gateways within their memory goals, now that the log is compressed and the master's
 predictions are smaller? The smallest set of machines that holds it is the earlier one, with fewer cores for two replicas.
 
+The question for a third run: is the idle site of the second one systematic or chance, and what does the release's code reach? It has the same machines and faults, and is reported whatever it gives.
+
 ## The latest run
 
 One run at full size, at commit 111db164 with the [log's change](nothing-is-slower.md) of e53a12e1. It had 31 virtual machines with 128 cores, and took 73 core-hours. The job and the faults were those of
