@@ -80,6 +80,8 @@ These were errors of the check:
 - The older MPI scenario killed one rank three times within a task, which rightly ends the job. It now has `max_attempts = 100`.
 - `check_restart_bound` read a field that a host's fault lacks, so the MPI histories with lost hosts failed for every seed.
 
+`experiments/origin_silent_after_end.patch` is the partial fix of 10. It was not adopted, because 2 of 74 runs still failed with it.
+
 ## Runs
 
 All on one machine of 32 cores that also ran other tests, with a load average of 60 to 350 at first, and about 20 to 60 in the last two series. The first scenarios were developed on 111db164.
