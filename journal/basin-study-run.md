@@ -2,76 +2,131 @@
 
 ## The question for a run on many machines
 
-No study has run with more than 48 workers. Does a million events in four stages reach 90% of its limit on 640 hosts of 32 workers, and if not, which thread,
-disk or rule stands in the way? One machine cannot answer. Each worker has a tracer and a reaper for each stage, so the run has 140,000 processes, and starts 2,600
-members a second. Its three stores need disks of their own.
+Does a million events in four stages reach 90% of a list schedule on 640 hosts of 32 workers, and if not, which thread, disk or rule stands in the way? One machine cannot
+answer. Each worker has a tracer and a reaper for each stage, so the run has 140,000 processes. Its three stores need disks of their own. The simulation lacks the gateways and
+their stores, and takes minutes for 32 hosts, so it cannot tell whether a gain holds on 640.
 
-[The commands](../docs/benchmarks.md#the-basin-study) are in the manual. The two runs took 90 core-hours on 37 virtual machines, whose traffic passes through tunnels
+[The commands](../docs/benchmarks.md#the-basin-study) are in the manual. A run takes about 70 core-hours on 37 virtual machines, whose traffic passes through tunnels
 on their own cores, and whose processors differ by up to a factor of two. Each figure is from one run.
-
-A second series asks what only that size shows of the whole target, with GPUs and members on several nodes: how much of the cores' time is lost in the gateways and
-their stores, which the simulation lacks, and whether the scheduling changes that gain in a simulation of 32 hosts also do on 640.
 
 ## What is scaled
 
 | | The target | Here |
 |---|---|---|
 | Events; hosts and workers; links | A million, 15% in 2D; 640 of 32; 20 Mb/s and 80 ms | The same |
-| Length; each site's outage | Three weeks; a day | 500 s of work; 24 s. The factor is 3,600. |
-| Members | One core to four nodes, GPUs | 1, 4, 8 or 32 cores. Medians of 1.4 s, 9 s in 2D, and 0.9 s; at most 81 s. They sleep. |
-| Allocations | 12 hours, which would be 12 s | 200 s, for each host. The longest member takes 40% of one. |
-| Output; stores | 100 TB, 20 times the links; a fraction | 65.5 GB, 25 times what the two links to the master's site carry in the limit's time; 7.3 GB at each site |
+| Length; each site's outage | Three weeks; a day | 1,260 s; 57 s. The factor is 1,440. |
+| Members' times | Not published | Lognormal, with medians of 1.1 s, 7.6 s in 2D and 0.8 s, which stand for 27 minutes, 3 hours and 18 minutes. The longest takes 45 s, and 68 s at the slowest site. They sleep, and the time is a cell of the row. |
+| Sizes in 2D | One core to four nodes, 96 GB, a GPU | 1, 4, 8 or 32 cores, 2 or 4 nodes, and 2 to 96 GiB on hosts of 128. 2% need a GPU, which only `arm` has. Memory and GPUs are declared and scheduled, but not used. |
+| Allocations | 12 hours, which would be 30 s | 300 s, for each host: a factor of 144, since a renewal takes real seconds |
+| Output | 100 TB, 20 times the links | 129 GB, 20 times what the two links to the master's site carry in 1,260 s. The factor is 780. |
+| Stores | A fraction | 14.3 GB at each site, a third of the output together. A 2D grid is stored twice, so they hold a sixth of those. |
 | Host deaths | Dozens | 33, of 40 s each |
 
-Nothing in metacomm is scaled, so its 20 s until a silent host is declared dead stand for 20 hours, and its threads get 3,600 times the real rate of events.
+Nothing in metacomm is scaled, so its 20 s until a silent host is declared dead stand for 8 hours, and its threads get 1,440 times the real rate of events.
 Two things differ from the target's set-up:
 
-- **No `replica_sites`.** They need ssh between the machines, which these do not offer, and manual sites cannot be `replica_sites`. So nothing was saved during the outage of the master's site, and the driver repeated `metacomm run` after it.
-- **No shared file system.** Every stored field passes through its site's first gateway, where a cluster's workers would write and read it themselves.
+- **No `replica_sites`.** They need ssh between the machines, which these do not offer, and manual sites cannot be `replica_sites`. So nothing was saved during the outage of the master's site, and the driver repeated
+  `metacomm run` after it, as a service manager would. [The takeover](#the-takeover-on-one-machine) ran on one machine.
+- **No shared file system.** Every stored field passes through its site's first gateway, where a cluster's workers would write and read it themselves. A member on several nodes holds them all, but runs no process on the others.
+
+The *limit*, 1,259 s, is the time in which the hosts that are up can sleep for the members' core-seconds. The *list schedule*, 1,298 s, knows every duration, fault and time limit, has unlimited stores, and
+needs no time for transfers or summaries.
 
 ## Where the time goes
 
-The second run, at commit f1d31ea1 with the changes 1 to 3 below, took **881 s. The limit is 526 s, so it reached 60%, and misses the goal of 90%.** The limit is the time
-in which the hosts that are up can sleep for the members' 8.1 million core-seconds. No list schedule is shorter. The first member started after 9.7 s, and the last ended after 763 s.
-All 1,300,040 values, all 1,700,000 skips and the 716,800 cells of the maps equal NumPy's. The master's machine lacked libnetcdf, which the run reported only at its end; a resume of 25 s, which is not counted, wrote the file.
+At commit a9b77b91 the run took **1,617 s: 80% of the list schedule and 78% of the limit. It misses the goal of 90%.** The first member started after 9.0 s, and the last ended after 1,559 s.
+All 1,300,040 values, all 1,700,000 skips and the 1,455,552 cells of the maps equal NumPy's. 1,452 allocations expired, and others were released early.
 
 Times at which that share of a stage's members had ended:
 
 | Stage | Members | Finished | Executions | 50% | 90% | Last |
 | --- | --- | --- | --- | --- | --- | --- |
-| spinup | 40 | 40 | 40 | 10.8 s | 12.4 s | 14.6 s |
-| runoff | 1000000 | 1000000 | 1019618 | 289.3 s | 537.6 s | 651.1 s |
-| flood | 150000 | 150000 | 160803 | 353.3 s | 603.0 s | 761.5 s |
-| loss | 150000 | 150000 | 153196 | 358.8 s | 626.5 s | 762.8 s |
+| spinup | 40 | 40 | 40 | 10.1 s | 11.5 s | 13.5 s |
+| runoff | 1000000 | 1000000 | 1002273 | 362.7 s | 1039.5 s | 1115.1 s |
+| flood | 150000 | 150000 | 153182 | 866.5 s | 1413.5 s | 1556.5 s |
+| loss | 150000 | 150000 | 150534 | 868.5 s | 1415.2 s | 1559.1 s |
 
-| Cores' time | home | legacy | arm | To 90% of the work, at 591 s | After |
+| Cores' time | home | legacy | arm | To 90% of the work, at 1386 s | After |
 | --- | --- | --- | --- | --- | --- |
-| Computing: first executions | 81.8% | 71.9% | 74.5% | 75.2% | 17.0% |
+| Computing: first executions | 71.9% | 80.1% | 81.9% | 78.4% | 52.4% |
 | Their time beyond the sleep | 0.0% | 0.0% | 0.0% | 0.0% | 0.0% |
-| Repeated executions | 0.1% | 1.7% | 0.4% | 0.9% | 0.2% |
-| Interrupted executions, at half their length | 2.9% | 3.2% | 2.3% | 2.9% | 0.4% |
-| Hosts that are down | 4.6% | 4.3% | 4.3% | 4.4% | 0.0% |
-| Waiting | 10.6% | 18.8% | 18.4% | 16.5% | 82.4% |
+| Repeated executions | 0.7% | 0.1% | 0.1% | 0.2% | 0.0% |
+| Interrupted executions, at half their length | 0.4% | 1.5% | 0.8% | 1.0% | 0.0% |
+| Hosts that are down | 4.4% | 4.2% | 4.2% | 4.3% | 0.0% |
+| Assigned, but not running: staging and storing | 19.5% | 10.8% | 8.7% | 12.6% | 3.7% |
+| Between allocations | 1.3% | 1.3% | 1.4% | 1.3% | 0.2% |
+| Idle | 1.9% | 1.9% | 2.8% | 2.1% | 43.7% |
 
-The members' own trace cannot divide "Waiting" into staging, storing and idling. By time, about 3 points of the 16.5 are the first 30 s, 3 are the minute after the master's outage, in which legacy's store was full, and
-the rest is spread evenly. No thread was saturated on average, and the hosts' machines were over 60% idle.
+The members' trace gives the first four rows, and the master's status, every 2 s, the next two after the faults. `home`'s gateway was the slowest.
 
-| Busiest thread | Share of a core | Peak memory |
+| Process | Busiest threads, as a mean share of a core | Peak memory |
 |---|---|---|
-| The master's progress thread; its planner | 49%; 35% | 506 MB until the outage, 550 MB at 751 s, 946 MB while it writes the summary |
-| A dispatching gateway's loop; its store's disk thread | 45 to 58%; 21 to 47% | 350 MB at first, and 850 to 1,200 MB in the tail |
+| The master | 56% and 26% until its outage | 490 to 534 MB until the last member; 935 MB at the end, when it writes the summary |
+| A dispatching gateway | 38 to 64%, and 19 to 36% | 783 to 1,222 MB |
+| The other gateway of each site | 7 to 11% | 113 to 182 MB |
 
 ## Why the last were last
 
+The 358 s beyond the limit, estimated from the computing cores in steps of 50 s:
+
 | Period | Lost | Cause |
 |---|---|---|
-| Until 591 s | 118 s | The table above |
-| 591 to 763 s | 119 s | Long 2D members that started among the last, on hosts whose allocation then ended. Row 949601 started at 614 s, and ran again from 680 to 761 s; the trace lacks the time at which its year was decided. Row 781734 had its input only at 602 s. |
-| 763 to 881 s | 118 s | The last folds. One of them, with the last 412 members, ran for over 72 s while 20,479 workers were idle. Its links carried 0.15 of their 2.5 MB/s, and it used a second of processor time: it appears to read the fields of other sites one after another, with a round trip for each. |
+| Until 200 s | 75 s | Cheap events fill the hosts, and then every gap. At 2,500 to 4,000 results a second their workers wait for the gateways, whose loops were at 100% of a core when the run before was sampled at that rate. |
+| 960 to 1,110 s | 55 s | During the master's outage the other sites used up their 2D members and filled their stores to 13 GB. The cheap events then flooded the gateways again. |
+| The other 1,150 s | 125 s | Mostly 3 to 7% of the cores, more in the other two outages and in dips that were not traced |
+| 1,500 to 1,559 s | 45 s | `arm` still had 880 queued members when the others had none, and the links let few of them move. The last rows are all its own, of 8 cores. |
+| 1,559 to 1,617 s | 58 s | The last folds, with 7 GB in two stores; their transfer; and the summary's file |
 
-## The first run, and the walls
+## What was changed
 
-The first run, at commit 1db32ae8 with only change 1, was stopped after 486 s. It had 29% of the cores computing, and 14% at legacy.
+The run at commit 111db164 took 2,300 s, 56% of the list schedule, with every value and cell correct. It computed for 55% of the first 270 s, and for about 92% after them. Then 110 s went to `loss` members
+that idle sites had taken, with 0.8 MB each to fetch, and 650 s to folds that read 3.3 GB from other sites. Its machines differed in three variables, so each worker also restarted once.
+
+Simulated figures are for 32 hosts, and differ by about 10 s between seeds.
+
+| | Cause | Change | Effect |
+|---|---|---|---|
+| 1 | A pass checked only a class's first unit against time limits and reservations. Any others followed it, and a large site starts hundreds in one pass. So reservations kept sliding. | Each unit is checked | Simulated: 1,399 to 1,398 s, since passes are small there; 44 interrupted executions to none in its test. Real, without outages: interrupted work from about 1% to 0.1%. |
+| 2 | Gaps were offered to the 32 longest units of the site, mostly of sizes that did not fit | Each class offers its next 128 | Simulated: 1,398 to 1,373 s, against a list schedule of 1,312 s |
+| 3 | Long members of 4 cores waited for all larger ones | A member whose path takes 3/4 of the remaining time goes first | Simulated, three seeds: the last 2D member ends after 393, 410 and 403 s, not 426, 429 and 420 s |
+| 4 | All idle workers of a site could take another site's members at once, and again with each plan | They share the link, and earlier moves count until it has carried them | Simulated, the first half alone and in two variants: ends after 418 to 437 s, not 417 to 475 s |
+| 5 | Near the end all 2D members are due, so their short readers piled up | A later stage with a short queue goes first | In its test, at most 21 grids are stored, not 53 |
+| 6 | Large members go first, so each of about 1,800 open years ended with a small one, in the last seconds | Only half of the remaining members are open | Simulated: the last 2D member ends 6 to 27 s later, and the run between 4 s earlier and 8 s later. The model's folds cost almost nothing. |
+| 7 | Folds read remote inputs one after another | They request them together, in commit d9dd20ef | Not separated |
+
+A run of a quarter of the events on all 640 hosts, without outages and at `-O1`, had an early state of all seven. It took 430 s for a list schedule of 317 s, of which 29 s followed the last member.
+The gains of 4 to 7 were not separated on real processes. The smaller simulated studies, seeds 21 to 28, went from 69%, 86% and 79% to 67%, 89% and 80% by 1 to 6. `selection` had 80% before commit 6a5f9f13 reserved room for folds.
+
+### What failed
+
+- **Change 6 for all sites together.** One site's backlog satisfied it, and `legacy` ran dry for 45 s of the quarter run. Each site must now have enough.
+- **Changes 2 and 3 for tables too.** Together they took the worst mix of `resource_sweep` from 80% to 71%, and its mean from 95.7% to 95.0%. Change 2 alone cost one mix 10 points. So only studies have them.
+- **Keeping a group at the site of its small inputs,** by counting that site's load 6% less. 72% of the members of a test still ran elsewhere.
+- **No reservation for a class that starts regularly:** 1,372 s either way.
+- **Scaling the simulated links with the hosts.** One grid then took longer than a worker waits for it, and the study never ended.
+
+## The takeover, on one machine
+
+`emulate` ran 11,700 events on the testbed: 12 hosts of 8 cores, with members of proportionally fewer cores and the same times, 6 host deaths, and 43 s of outage for each site. The links were not scaled down with the output, and
+`site_takeover_timeout` was 10 s. Its 96 workers are what the shared machine had processes for. `legacy` took over the master, and no command was repeated.
+It took **1,100 s for a list schedule of 986 s: 89.6%,** at `-O1` on a loaded machine. All 15,250 values and 1,455,552 cells equal NumPy's. `home` computed for under half of `arm`'s outage, which was not explained.
+
+The first attempt was stopped, since two sites fell to 10% busy. A commit crosses a link, so results of 140 bytes seemed to show a saturated path, whose capacity was their own rate. The mean result size includes the partials,
+and was far higher, so the result window let about 3 members run. That is read from the code and the status. The window now has a floor of 256 kb/s, and the collapse did not recur.
+
+## What stands in the way
+
+1. **A gateway stores about 1,200 results a second.** Staging and storing take 12.6% of the cores' time, most of it in the two floods of cheap events. In the run before, a third of that loop was `HostPacker` and other visits of every worker.
+   The real study has 1,440 times less of that rate. A shared file system, or a limit on how far cheap events run ahead, should remove most of it.
+2. **Equal stores get equally many groups,** whatever their sites' speed, and `arm` also runs all GPU members. Its backlog stayed twice that of the others to the end.
+3. **The end after the last member,** 58 s, which the list schedule does not have and which does not shrink with the scale factor.
+4. **Memory.** The master replays the study a second time to write the summaries. The gateways' growth was not traced.
+5. **The warning about slow hosts** named 101 hosts in the run before, by up to 30 times. They probably just ran longer stages.
+
+## The first series
+
+An easier study had 500 s of work, 65 GB, and at most 32 cores for a member. Its second run, at commit f1d31ea1, took 881 s for a limit of 526 s: 118 s went to waiting, 119 s to the tail, and 118 s to the last folds.
+Its first run, at commit 1db32ae8 with only change 1 of this table, was stopped after 486 s with 29% of the cores computing.
 
 | | Symptom | Cause | Change | Effect |
 |---|---|---|---|---|
@@ -82,16 +137,6 @@ The first run, at commit 1db32ae8 with only change 1, was stopped after 486 s. I
 | 5 | After the master's restart, 310,000 events moved to its own site, and legacy ran dry | Probably that a new master knew no site's size when it spread the groups | Preferred sites are logged, in the same commit | Did not recur |
 
 The guess before the runs was that the planner's thread or the gateways' bandwidth would be the wall. Neither was.
-
-## What stands in the way
-
-1. **Folds over a link,** 13% of the run's time. They need to request their remote inputs together.
-2. **The tail,** 14% of it. Whether a 2D member runs is known only once its year is decided, so the last years' long members start last. All cheap events must end well before the study does.
-   3% of the cores' time goes to executions that were interrupted, mostly by the 2,511 expiries.
-3. **The steady loss** of about a tenth. It was not divided. The candidates are the hosts that are reserved for larger members, up to 95% of them, the drain before each time limit, and the gateways' stores.
-4. **Work that grows with the queue.** Each refit of the durations predicts all 800,000 open events again, on the planner's thread, which was half of its time. Each directive splits all queued units by
-   class, a quarter of the progress thread's. In the first run, the check of contexts took over half of that thread's time. A pass of `HostPacker` still visits every worker.
-5. **Memory.** The master replays the study a second time to write the summaries. The gateways' growth in the tail was not traced; they had fetched 3 GB from each other's stores.
 
 ## A restart of the master
 
