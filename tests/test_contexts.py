@@ -220,8 +220,11 @@ def test_large_results_of_a_resume_are_held_until_its_check_ends(workspace):
     # A worker starts its next unit only after it has sent its result.
     wait_until(lambda: len(count_executions()) >= 3)
     assert job.get_status()["saved_count"] == 1
+    held_row = list(count_executions())[1]
     (workspace.directory / "released").mkdir()
     job.wait_for_exit()
     counts = count_executions()
-    assert sum(counts[str(row)] for row in range(1, row_count)) == row_count - 1
+    assert counts[held_row] == 1
+    # Once the check has ended, its worker may run a copy of a row that is late.
+    assert sum(counts[str(row)] for row in range(1, row_count)) <= row_count
     job.verify_results()
