@@ -29,6 +29,8 @@ still left too little room, which showed the fourth. The test counts only fields
 Of 600 further seeds, 8 still leave too little room: 110, 200, 300, 320, 440, 530, 550 and 650. All have two stages that store fields, members of about 50 ms, and a delayed planner. Probably
 each stage's open units fit by themselves, and a site with an outdated limit starts both queues. That is not fixed.
 
+The reserve has a cost where stores are tight. With seeds 21 to 28, the simulated `selection` study fell from 80% to 69% of its list schedule, and `groups` from 80% to 79%; `resources` stayed at 86%.
+
 ## Stores that slow a study down
 
 A study of 200 rows in three stores of 1.5 MB had been thought too large for them, because it saved a row every few seconds. Given time, it completed in those stores, after a retry of lost fields. Beyond
