@@ -93,7 +93,7 @@ The first version's runs waited 47 to 105 processor seconds for the machine's ho
 
 ## What stands in the way
 
-- **[The full-size run](where-the-time-goes.md#the-latest-run)** reaches 91.1%, where it had 96.5%.
+- **[The full-size run](where-the-time-goes.md)** reached 96.5% once and 91.1% once, when a site got no leases.
 - **The check** is most of the master's remaining increase for random bytes, and the 1 to 1.5 s before the exit. It reads each byte back through the page cache, at 0.75 processor seconds per GB.
 - **`noisy`** is the codec's worst case: 3 processor seconds per GB save a quarter. Batches that wait are in the loop's malloc arena, and their records in those of the threads, so the master keeps two peaks of up to 32 MB. One
   arena would join them, but the master is the user's process, whose own threads would then share one lock. So the goal is raised by that much.

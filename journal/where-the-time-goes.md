@@ -13,7 +13,53 @@ predictions are smaller? The smallest set of machines that holds it is the earli
 
 The question for a third run: is the idle site of the second one systematic or chance, and what does the release's code reach? It has the same machines and faults, and is reported whatever it gives.
 
-## The latest run
+## The third run, on the release's code
+
+One run at commit b6b6f837, with the machines and faults of the second, for about 60 core-hours. Each member has one result, and every field equals a recomputation.
+
+**1,519 s, or 96.5% of the limit of 1,465 s.** Link time is 1,305 s at a compression of 5.0x. No site ran out of units before 1,460 s, so the second run's idle site is not systematic. Nothing was changed
+to prevent it, however: it has happened in one of the three runs here.
+
+| Phase of the 640 hosts | 50% | 90% | All | Tail |
+|---|---|---|---|---|
+| Start: all its workers compute | 15.5 s | 19.1 s | 22.2 s | 3.1 s |
+| Dispatch: its last unit has started | 1,495.1 s | 1,495.6 s | 1,496.2 s | 0.6 s |
+| Computing: its last result is complete | 1,515.1 s | 1,517.2 s | 1,518.4 s | 1.2 s |
+| Saving: its last result is durable | 1,515.1 s | 1,517.2 s | 1,518.5 s | 1.3 s |
+| Shutdown: its agent has exited | 1,524.6 s | 1,526.1 s | 1,527.8 s | 1.7 s |
+
+| Request | Count | Median | 99% | Worst |
+|---|---|---|---|---|
+| A result of x86, from its end until durable | 487,130 | 12 ms | 9.3 s | 28.2 s |
+| The same of arm | 588,851 | 126 ms | 6.9 s | 19.1 s |
+| The same of legacy | 924,019 | 219 ms | 60.5 s | 62.4 s |
+| A worker, from the end of a unit to its next | 1,902,940 | 3.6 ms | 63 ms | |
+| A unit, from its host's silent death to its re-issue | 1,492 | 17.3 s | 18.0 s | 18.0 s |
+| A unit, from its allocation's end to its re-issue | 1,991 | 0.1 s | 1.3 s | 32.5 s |
+
+| All workers' time | Share |
+|---|---|
+| Computing results that were saved | 96.48% |
+| Computing duplicates, losing copies, and units whose host died or expired | 0.31% |
+| Between two units | 0.10% |
+| Waiting for the start | 0.83% |
+| Before a new allocation's first unit, after an old one's last, or dead | 1.32% |
+| Waiting for the others, after the last unit has started | 0.96% |
+
+| The busiest thread of | Computing | Sending, receiving | Disk | Waiting for a processor | For another thread | For a message or timer |
+|---|---|---|---|---|---|---|
+| A worker | 99.2% | 0.0% | 0.0% | 0.0% | 0.8% | 0.0% |
+| x86's dispatcher | 35.8% | 3.4% | 0.0% | 6.6% | 0.4% | 53.8% |
+| Legacy's first dispatcher | 31.0% | 2.9% | 0.0% | 5.3% | 0.2% | 60.5% |
+| Arm's dispatcher | 21.7% | 2.1% | 0.0% | 2.8% | 0.1% | 73.3% |
+| The first master | 34.7% | 6.2% | 0.4% | 6.4% | 0.0% | 52.2% |
+| The second master | 43.7% | 7.4% | 0.8% | 12.3% | 0.1% | 35.8% |
+| Its log's writer | 2.1% | 0.6% | 38.8% | 10.0% | 46.9% | 1.7% |
+| The replica that stayed one | 6.5% | 4.1% | 0.5% | 0.2% | 0.0% | 88.8% |
+
+A master had at most 85 MB, and a gateway 502 MB. The last 77 results were members of about 22 s that started at 1,495 s, at legacy and x86. No link had a backlog then.
+
+## The second run
 
 One run at full size, at commit 111db164 with the [log's change](nothing-is-slower.md) of e53a12e1. It had 31 virtual machines with 128 cores, and took 73 core-hours. The job and the faults were those of
 [the run at 280aca2e](#the-run-at-280aca2e). All logs were on disks, and the second master had 4 cores instead of 8. Each of the 2,000,000 members has one result, and every field equals a recomputation.
