@@ -6,7 +6,7 @@
 namespace metacomm {
 
 // Checked in every handshake. Increase it with any incompatible change to a frame or packet.
-constexpr uint16_t kProtocolVersion = 5;
+constexpr uint16_t kProtocolVersion = 6;
 
 enum class FrameType : uint8_t {
   kHandshake = 1,            // wire/handshake.h; never passed to a frame handler.
