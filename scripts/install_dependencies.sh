@@ -136,6 +136,17 @@ install_case_python() {
   fi
 }
 
+# For the cases that call mpirun.openmpi. Its alternatives have a higher priority than MPICH's, so the current ones are pinned.
+install_open_mpi() {
+  local name privilege_prefix=()
+  ! command -v mpirun.openmpi >/dev/null || return 0
+  ((EUID == 0)) || privilege_prefix=(sudo)
+  for name in mpi mpirun; do
+    "${privilege_prefix[@]}" update-alternatives --quiet --set "$name" "$(readlink "/etc/alternatives/$name")"
+  done
+  install_packages openmpi-bin
+}
+
 # For tests/test_batch_systems.py. The packages are only unpacked, because their scripts would start daemons.
 unpack_gridengine() {
   local package_root=$cache_directory/gridengine package
@@ -185,6 +196,7 @@ install_packages "${packages[@]}"
 if [[ " $* " == *" test "* ]]; then
   install_latest_python
   install_case_python
+  install_open_mpi
   unpack_gridengine
 fi
 if [[ " $* " == *" lint "* ]]; then

@@ -30,7 +30,7 @@ def test_edited_file_is_refused_until_it_is_accepted(workspace, interface, path,
 
 
 @pytest.mark.parametrize("interface", data_runs.COMMANDS)
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_run_resumes_if_only_a_file_that_units_write_differs(workspace, interface, release):
     data_runs.extract_archive(workspace, release)
     workspace.run_metacomm(*data_runs.make_run_arguments(interface))

@@ -9,7 +9,7 @@ from harness import Job
 from released_runs import scenarios
 
 pytestmark = [
-    pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]),
+    pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]),
     pytest.mark.parametrize("interface", ["api", "table"]),
     pytest.mark.parametrize("launcher", ["local", "ssh"]),
 ]

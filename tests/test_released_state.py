@@ -9,7 +9,7 @@ from released_runs import link_runs, state_runs
 only_first_release = pytest.mark.parametrize("release", ["0.3.0"])
 
 
-@pytest.fixture(params=["0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0"])
 def release(request):
     return request.param
 
@@ -29,7 +29,9 @@ def test_stored_checkpoint_is_continued(workspace):
 
 @pytest.mark.parametrize(("name", "saved_count"), [("finished", 3), ("interrupted", 2)])
 # Since 0.4.0, --recompute always begins a revision.
-@pytest.mark.parametrize(("release", "options"), [("0.3.0", []), ("0.3.0", ["--recompute"]), ("0.4.0", [])])
+@pytest.mark.parametrize(
+    ("release", "options"), [("0.3.0", []), ("0.3.0", ["--recompute"]), ("0.4.0", []), ("0.5.0", [])]
+)
 def test_recomputed_revision_opens_and_resumes(workspace, name, saved_count, options):
     stored_rows = Job(workspace, workspace.directory / name, None).export_rows("--provenance")
     assert [row["stdout"] for row in stored_rows] == ["100", "200", "300"][:saved_count]

@@ -190,7 +190,7 @@ def test_run_of_release_0_2_0_compares_its_named_files(workspace, python):
 
 
 @pytest.mark.parametrize("name", python_runs.SAVED_COUNTS)
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_run_of_earlier_release_resumes(workspace, python, name, release):
     with tarfile.open(python_runs.get_archive_path(release)) as archive:
         archive.extractall(workspace.directory)
@@ -216,8 +216,9 @@ def test_run_of_earlier_release_resumes(workspace, python, name, release):
 
 
 @pytest.mark.parametrize(("name", "row_count"), [("table", 4), ("pool", 12)])
-def test_finished_run_of_earlier_release_keeps_its_results(workspace, python, name, row_count):
-    with tarfile.open(python_runs.get_archive_path("0.4.0")) as archive:
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_finished_run_of_earlier_release_keeps_its_results(workspace, python, name, row_count, release):
+    with tarfile.open(python_runs.get_archive_path(release)) as archive:
         archive.extractall(workspace.directory)
     shutil.rmtree(workspace.directory / name)
     (workspace.directory / "finished" / name).rename(workspace.directory / name)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import Job, Workspace
 
-from released_runs import python_runs
+from released_runs import python_runs, scenarios
 
 # The path of installed.sh is absolute, and valid in any working directory of `metacomm run`.
 MEMBER_SCRIPT = """#!/bin/sh
@@ -48,6 +48,7 @@ def get_archive_path(release):
 
 def write_inputs(workspace):
     workspace.environment["STORED_RUN_DIRECTORY"] = str(workspace.directory)
+    scenarios.write_local_configuration(workspace)
     (workspace.directory / "model").mkdir()
     workspace.write_file("model/data.txt", "3\n")
     workspace.write_file("model/member.sh", MEMBER_SCRIPT, 0o755)
@@ -59,7 +60,7 @@ def write_inputs(workspace):
 
 
 def make_run_arguments(interface, *options):
-    return ["run", "--workers", "1", "--output", interface, *options, *COMMANDS[interface]]
+    return ["run", "--config", "local.toml", "--output", interface, *options, *COMMANDS[interface]]
 
 
 def write_archive(workspace, release):

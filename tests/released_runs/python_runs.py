@@ -3,6 +3,7 @@
 In tests/: python3 -m released_runs.python_runs VERSION PREFIX_OF_THE_RELEASE
 """
 
+import shutil
 import signal
 import sys
 import tarfile
@@ -67,7 +68,10 @@ def write_archive(workspace, release):
             process.send_signal(signal.SIGINT)
             process.wait()
             archive.add(workspace.directory / name, name)
-            workspace.run_command(sys.executable, "script.py", name, environment=extract_wheel(workspace))
+            # Since 0.5.0, a resume would restore HOLD from these files.
+            shutil.rmtree(workspace.directory / name / "workers/environments", ignore_errors=True)
+            resume_environment = {"ACCEPT": "1"} | extract_wheel(workspace)
+            workspace.run_command(sys.executable, "script.py", name, environment=resume_environment)
             archive.add(workspace.directory / name, f"finished/{name}")
 
 

@@ -45,7 +45,15 @@ def write_configuration(workspace, launcher, worker_count=2):
         settings |= {"hosts": ["n1", "n2"], "directory": "remote"}
         sites = assign_ports([sites[0] | settings, sites[1]])
     links = [{"sites": ["home", "away"], "emulate": {"delay": "1ms"}}]
-    return workspace.write_configuration(sites, links, log_replicas=2)
+    return workspace.write_configuration(
+        sites, links, log_replicas=2, live_variables=["STORED_RUN_DIRECTORY"]
+    )
+
+
+def write_local_configuration(workspace):
+    """The site of `--workers 1`. Each test has another directory, which the members find in a variable."""
+    sites = [{"name": "local", "workers": 1}]
+    return workspace.write_configuration(sites, name="local.toml", live_variables=["STORED_RUN_DIRECTORY"])
 
 
 def start_run(workspace, interface, launcher, options=(), output="output"):

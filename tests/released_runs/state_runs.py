@@ -11,6 +11,8 @@ from pathlib import Path
 from checkpoint_support import wait_for_checkpoint, write_configuration
 from harness import Job, Workspace
 
+from released_runs import scenarios
+
 CHECKPOINT_SCRIPT = """#!/bin/sh
 [ ! -e state ] || exec cat state
 printf continued > state
@@ -51,7 +53,7 @@ def start_revised_run(workspace, name, factor, *options):
     workspace.environment["STORED_RUN_DIRECTORY"] = str(workspace.directory)
     workspace.write_file("three.csv", "x\n1\n2\n3\n")
     workspace.write_file("revision.sh", REVISION_SCRIPT.replace("FACTOR", str(factor)), 0o755)
-    options = ["--workers", "1", "--table", "three.csv", *options]
+    options = ["--config", scenarios.write_local_configuration(workspace), "--table", "three.csv", *options]
     return workspace.start_job("./revision.sh", "{x}", output=name, options=options)
 
 
