@@ -21,7 +21,15 @@
 
 #include "metacomm/layout.hpp"
 
-#define MC_FIELDS(...)                                       \
+#define MC_FIELDS(...)                             \
+  static constexpr bool kMcListsAllMembers = true; \
+  MC_DETAIL_FIELDS(__VA_ARGS__)
+// For a struct with further members, which are not saved.
+#define MC_SELECTED_FIELDS(...)                     \
+  static constexpr bool kMcListsAllMembers = false; \
+  MC_DETAIL_FIELDS(__VA_ARGS__)
+
+#define MC_DETAIL_FIELDS(...)                                \
   static constexpr const char* kMcFieldNames = #__VA_ARGS__; \
   auto GetMcFields() { return std::tie(__VA_ARGS__); }       \
   auto GetMcFields() const { return std::tie(__VA_ARGS__); }

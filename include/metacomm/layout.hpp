@@ -12,6 +12,7 @@
 #include <string>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "../metacomm.h"
@@ -184,11 +185,29 @@ struct Layout<std::vector<Element>> : VariableArrayLayout<std::vector<Element>> 
 template <>
 struct Layout<std::string> : VariableArrayLayout<std::string> {};
 
+// Initializes a member of any type, in an unevaluated operand.
+template <size_t Index>
+struct AnyValue {
+  template <typename T>
+  operator T() const;  // NOLINT(google-explicit-constructor)
+};
+
+// Whether the aggregate `Record` has a member for each of `Indices`.
+template <typename Record, typename Indices, typename = void>
+struct HasMemberCount : std::false_type {};
+template <typename Record, size_t... Indices>
+struct HasMemberCount<Record, std::index_sequence<Indices...>,
+                      std::void_t<decltype(Record{{AnyValue<Indices>()}...})>> : std::is_aggregate<Record> {};
+
 template <typename Record, typename References>
 struct RecordLayout;
 
 template <typename Record, typename... Members>
 struct RecordLayout<Record, std::tuple<Members&...>> {
+  static_assert(!Record::kMcListsAllMembers || sizeof(Record) == (sizeof(Members) + ...) ||
+                    !HasMemberCount<Record, std::make_index_sequence<sizeof...(Members) + 1>>::value,
+                "MC_FIELDS omits a member, which would not be saved; list it, or write MC_SELECTED_FIELDS");
+
   // The offsets of the members, then the end of the last.
   static constexpr std::array<size_t, sizeof...(Members) + 1> kOffsets = [] {
     std::array<size_t, sizeof...(Members) + 1> offsets = {};

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from ._function import command_line
-from ._function.cleared_caches import CacheClearer, watch_caches
+from ._function.cleared_caches import CacheClearer, CacheWatcher, watch_caches
 from ._function.definitions import list_module_variables, list_used_attributes
 from ._function.digests import CACHED_FUNCTION_TYPE
 from ._function.modules import FileCache
@@ -50,6 +50,13 @@ def list_indirect_state(packer: FunctionPacker) -> tuple[list[Any], list[Any]]:
     return values, objects
 
 
+def list_variables(packer: FunctionPacker, values: list[Any]) -> list[tuple[Any, Any]]:
+    """`values` are those of list_indirect_state."""
+    namespace = vars(sys.modules["__main__"])
+    names = [name for owner_id, name in packer.references.variables if owner_id == id(namespace)]
+    return values + [(("__main__", name), namespace.get(name)) for name in names]
+
+
 @dataclasses.dataclass
 class CacheEntry:
     packed_function: PackedFunction
@@ -58,9 +65,11 @@ class CacheEntry:
     state_digest: bytes | None
     objects: list[Any]
     import_check: ImportCheck
+    variables: list[tuple[Any, Any]]  # The key and the current value of those that the function reaches.
 
     def is_current(self, pickler: StatePickler) -> bool:
         values, objects = list_indirect_state(self.packer)
+        self.variables = list_variables(self.packer, values)
         is_same = list(map(id, objects)) == list(map(id, self.objects))
         return is_same and pickler.compute_digest(values) == self.state_digest
 
@@ -72,6 +81,7 @@ class FunctionCache:
         self.entries: dict[bytes | None, CacheEntry] = {}
         self.baselines: dict[Any, Baseline] = {}
         self.process_state: Any = None
+        self.cache_watcher = CacheWatcher()
         # See command_line.py: the log's records, and those of the functions without a digest of sys.argv.
         self.logged_records: dict[str, list[str]] = {}
         self.undigested_records: set[str] = set()
@@ -108,6 +118,7 @@ class FunctionCache:
             if len(self.entries) > MAX_ENTRY_COUNT:
                 del self.entries[next(iter(self.entries))]
         entry.import_check.check_state()
+        self.cache_watcher.check_caches(entry.cached_functions, entry.variables)
         if entry.packed_function.clearing_id != (clearing_id := CacheClearer.latest_clearing_id):
             entry.packed_function = entry.packed_function._replace(clearing_id=clearing_id)
         return entry.packed_function, entry.cached_functions
@@ -125,10 +136,14 @@ class FunctionCache:
             value.__func__ if isinstance(value, (staticmethod, classmethod)) else value for value in reached
         ]
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
+        del reached  # It may have a bound cache_clear.
         watch_caches(cached_functions)
         packed_function = packer.pack()
         values, objects = list_indirect_state(packer)
         pickler = StatePickler()
         state_digest = pickler.compute_digest((function, definitions)) and pickler.compute_digest(values)
         import_check = ImportCheck(packer, packed_function.data, self.job_state, self.baselines)
-        return CacheEntry(packed_function, packer, cached_functions, state_digest, objects, import_check)
+        variables = list_variables(packer, values)
+        return CacheEntry(
+            packed_function, packer, cached_functions, state_digest, objects, import_check, variables
+        )

@@ -243,7 +243,12 @@ class Session:
 
     def store_first_call(self, call: PackedCall, is_sequential: bool) -> bool:
         """Returns whether it has replaced the stored one."""
-        fields = {"is_sequential": is_sequential, "accepts_changes": self.accepts_changes}
+        recomputes = self.client.send_request("run_recomputes")[0] if self.is_enclosed else self.recomputes
+        fields = {
+            "is_sequential": is_sequential,
+            "accepts_changes": self.accepts_changes,
+            "recomputes": recomputes,
+        }
         try:
             return self.send_call("store_first_call", call, **fields)[0]
         except RefusedError as error:

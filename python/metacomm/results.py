@@ -19,6 +19,7 @@ from ._columns import read_table_index
 from ._elements import ElementSelection, select_elements
 from ._fields import TIME_UNITS
 from ._library import PREFIX
+from ._masks import convert_to_array
 from ._reader import Reader
 from ._values import decode_column, parse_schema
 from .errors import Error, UnitsFailedError, warn_of_results
@@ -144,16 +145,8 @@ class Field:
             yield from self[first : first + (block_length or len(self))]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> numpy.ndarray:
-        import numpy
-
-        values = self[:]
-        if numpy.ma.isMaskedArray(values) and values.dtype.kind == "f":
-            values = values.filled(numpy.nan)
-        if numpy.ma.is_masked(values):
-            raise Error(
-                f"the integer field {self.name} has missing values; index it with [:] for a masked array"
-            )
-        return numpy.asarray(values, dtype)
+        array: numpy.ndarray = convert_to_array(self[:], dtype, self.name, "index it with [:]")
+        return array
 
     def __getitem__(self, key: Any) -> Any:
         if importlib.util.find_spec("numpy") is None:

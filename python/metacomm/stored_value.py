@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from ._library import PREFIX
+from ._masks import convert_to_array
 from ._reader import Reader
 from ._values import make_decoder, parse_schema
 
@@ -29,9 +30,7 @@ class StoredValue:
         return make_decoder(parse_schema(schema))(data, 0)[0]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
-        import numpy
-
-        return numpy.asarray(self.fetch(), dtype)
+        return convert_to_array(self.fetch(), dtype, self.name, "call its fetch()")
 
     def __repr__(self) -> str:
         return f"<StoredValue {self.name!r} of unit {self.unit_id}>"

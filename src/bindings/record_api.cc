@@ -1,5 +1,7 @@
 #include "bindings/record_api.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -10,6 +12,19 @@
 
 namespace metacomm {
 namespace {
+
+// `type` is that of the field `name` of a new record.
+void CheckInnerStores(const char* name, const Type& type) {
+  if (type.element()) return CheckInnerStores(name, *type.element());
+  for (const Field& field : type.fields()) {
+    if (GetStorePolicy(field) == StorePolicy::kMaster) continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("field {0}.{1} has a store, but only a field of the outermost record can stay at its "
+                    "site; set the store of {0} instead",
+                    name, field.name));
+  }
+}
 
 static_assert(sizeof(mc_array) == sizeof(VariableArray) &&
               offsetof(mc_array, length) == offsetof(VariableArray, length));
@@ -74,6 +89,7 @@ int mc_create_record_type(size_t record_size, const mc_field* fields, size_t fie
       }
       memory_fields.push_back({field.name, static_cast<int64_t>(field.offset),
                                MakeFieldType(field.type, field.count, std::string("field ") + field.name)});
+      CheckInnerStores(field.name, *memory_fields.back().type->packed_type());
     }
     auto datatype =
         std::make_shared<mpi::Datatype>(MemoryType::MakeRecord(record_size, std::move(memory_fields)));

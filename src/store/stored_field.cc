@@ -10,6 +10,7 @@
 #include "base/system/large_buffer.h"
 #include "datatype/field_attributes.h"
 #include "datatype/packed_value.h"
+#include "datatype/scalar.h"
 
 namespace metacomm {
 namespace {
@@ -79,6 +80,27 @@ PackedValue SelectGroup(const Type& type, const std::vector<ByteView>& values, s
   fields.front().attributes.erase(kPolicyAttribute);
   return {Type::MakeRecord(std::move(fields)),
           {values[index].data(), values[end - 1].data() + values[end - 1].size()}};
+}
+
+// `type` has a fixed size. A float becomes the NaN without a payload, which converts to every format.
+void FillWithMissingValues(const Type& type, uint8_t* packed) {
+  if (type.kind() == Type::Kind::kRecord) {
+    for (const Field& field : type.fields()) {
+      FillWithMissingValues(*field.type, packed);
+      packed += field.type->size();
+    }
+  } else if (type.kind() == Type::Kind::kArray) {
+    const size_t element_size = type.element()->size();
+    if (type.size() > 0) FillWithMissingValues(*type.element(), packed);
+    for (size_t size = element_size; size < type.size(); size *= 2)
+      std::copy_n(packed, std::min<size_t>(size, type.size() - size), packed + size);
+  } else if (type.format().is_float()) {
+    constexpr uint8_t kQuietNan[] = {0x7f, 0xc0, 0, 0};
+    for (size_t offset = 0; offset < type.size(); offset += type.format().size)
+      ConvertScalar({Encoding::kBinary32, 4, ByteOrder::kBig}, kQuietNan, type.format(), packed + offset);
+  } else {
+    std::fill_n(packed, type.size(), 0xff);
+  }
 }
 
 size_t ParseTypeSize(const BlobId& id, ByteView end_of_blob) {
@@ -232,8 +254,9 @@ bool HasMissingValue(const Type& type) {
 Bytes RestoreResultWithMissingValues(const Type& type, ByteView packed) {
   const auto make_value = [&](const StoredField& field) -> SharedBytes {
     const TypePtr blob_type = GetBlobType(*std::ranges::find(type.fields(), field.name, &Field::name));
-    // All bits set are a NaN in each encoding and byte order.
-    return Bytes(blob_type->size(), blob_type->has_fixed_size() ? 0xff : 0);
+    Bytes value(blob_type->size());
+    if (blob_type->has_fixed_size()) FillWithMissingValues(*blob_type, value.data());
+    return value;
   };
   return RestoreResult(type, packed, make_value, {});
 }

@@ -56,7 +56,7 @@ void CallClient::DiscardUnstartedCall() {
   if (!RefreshLog()) GetPosixFileSystem().RemoveFile(GetCallPath(output_directory_, 0));
 }
 
-bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accepts_changes) {
+bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accepts_changes, bool recomputes) {
   const std::string path = GetCallPath(output_directory_, 0), subject = DescribeCall(output_directory_, 0);
   const std::optional<StoredCall> stored = ReadCall(path);
   if (!stored && RefreshLog()) {
@@ -75,6 +75,10 @@ bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accept
   if (!stored) {
     WriteCall(path, call);
     return false;
+  }
+  if (call.is_table && !recomputes && RefreshLog() && !reader_->state().saved_units.empty()) {
+    if (const std::string refusal = CompareResultOptions(subject, *stored, call); !refusal.empty())
+      throw Error(ErrorCode::kInvalidArgument, refusal);
   }
   std::set<std::string> changes = is_sequential ? ListChanges(*stored, call) : std::set<std::string>();
   if (!HaveSameSharedInputs(*stored, call)) changes.insert("shared");

@@ -17,8 +17,8 @@ class CallClient {
   // Stores the call, or compares it with the stored one, and returns whether it has replaced that. Throws
   // kInvalidArgument, listing the differences, if it has other inputs or, unless `accepts_changes`, other
   // code or shared inputs. Unless `is_sequential`, any call may come first, so only the shared inputs are
-  // compared.
-  bool StoreFirstCall(StoredCall call, bool is_sequential, bool accepts_changes);
+  // compared. Only `recomputes` accepts other units or another precision for the results of a table.
+  bool StoreFirstCall(StoredCall call, bool is_sequential, bool accepts_changes, bool recomputes);
   // Throws like that if another process has stored a call that is not `call`, with any further rows.
   void CheckFirstCall(const StoredCall& call) const;
   // `has_ended` is whether each unit has its final outcome.

@@ -67,6 +67,30 @@ std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& ca
   return changes;
 }
 
+// See HaveSameStructure.
+std::string CompareResultOptions(const std::string& subject, const StoredCall& stored,
+                                 const StoredCall& call) {
+  using nlohmann::json;
+  const json stored_options = json::parse(stored.definition.options),
+             options = json::parse(call.definition.options);
+  const auto format_refusal = [&](const char* key) {
+    return fmt::format(
+        "{0} has saved results with {1}={2}, which new ones with {1}={3} cannot join. Restore it, use "
+        "another "
+        "output directory, or add recompute=True to compute all results again",
+        subject, key, stored_options.value(key, json::object()).dump(),
+        options.value(key, json::object()).dump());
+  };
+  if (stored_options.value("precision", json::object()) != options.value("precision", json::object()))
+    return format_refusal("precision");
+  const json stored_units = stored_options.value("units", json::object()),
+             units = options.value("units", json::object());
+  for (const auto& [name, value] : stored_units.items()) {
+    if (units.value(name, value) != value) return format_refusal("units");
+  }
+  return "";
+}
+
 std::string DescribeCall(const std::string& output_directory, uint64_t first_unit_id) {
   if (first_unit_id == 0) return "the call in " + output_directory;
   return fmt::format("the call that begins at unit {} of {}", first_unit_id, output_directory);

@@ -15,6 +15,9 @@ std::string CompareInputs(const StoredCall& stored, const StoredCall& call);
 std::set<std::string> ListChangedCode(const std::map<std::string, std::string>& stored_digests,
                                       const std::map<std::string, std::string>& digests);
 std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& call);
+// Returns the refusal if `call` declares results that cannot join those of `stored`, or an empty string.
+std::string CompareResultOptions(const std::string& subject, const StoredCall& stored,
+                                 const StoredCall& call);
 bool HaveSameSharedInputs(const StoredCall& stored, const StoredCall& call);
 
 // The parts of a refusal.

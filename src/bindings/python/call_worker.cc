@@ -50,7 +50,12 @@ class CallWorker {
   }
 
   size_t RegisterResultType(const Json& options) {
-    result_converters_.emplace_back(ParseResultType(options), mpi::GetDeclaredAbi());
+    try {
+      result_converters_.emplace_back(ParseResultType(options), mpi::GetDeclaredAbi());
+    } catch (const NestedStoreError& error) {
+      refusal_ = error.what();
+      throw;
+    }
     return result_converters_.size() - 1;
   }
 
@@ -136,6 +141,11 @@ class CallWorker {
     const TimePoint start_time = is_table ? TimePoint() : GetMonotonicTime();
     compute_(row.data(), row.size());
     if (!is_table) work_time_ += GetMonotonicTime() - start_time;
+    if (!refusal_.empty()) {
+      outcome_ = {ExecutionOutcome::Kind::kInterruption};
+      outcome_->observation = Observer::GetInstance().TakeReport();
+      outcome_->observation->conflict = std::exchange(refusal_, {});
+    }
     if (outcome_) return std::move(*outcome_);
     return {ExecutionOutcome::Kind::kFailure, "the Python worker could not report the outcome"};
   }
@@ -153,6 +163,7 @@ class CallWorker {
   Duration work_time_{}, check_time_{};              // Of a Pool's units, and of the checks of their files.
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
+  std::string refusal_;  // It ends the run.
 };
 
 CallWorker* running_worker = nullptr;

@@ -85,7 +85,8 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     RepairFirstCall(client.output_directory, call);
     const bool is_sequential =
         request.at("is_sequential") && (call.is_table || IsVersionOfFirstCall(client.output_directory, call));
-    return {client.calls.StoreFirstCall(call, is_sequential, request.at("accepts_changes"))};
+    return {client.calls.StoreFirstCall(call, is_sequential, request.at("accepts_changes"),
+                                        request.at("recomputes"))};
   }
   if (operation == "get_epoch") return {ReadEpoch(client.output_directory)};
   if (operation == "needs_translation") {

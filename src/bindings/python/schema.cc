@@ -1,5 +1,7 @@
 #include "bindings/python/schema.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -50,7 +52,13 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
     if (!field.attributes.contains(kTimeTypeAttribute))
       field.units = options["units"].value(name, field.units);
     field.precision = options["precision"].value(name, 0.0);
-    if (prefix.empty() && options.contains("store") && options["store"].contains(name)) {
+    if (options.contains("store") && options["store"].contains(name)) {
+      if (!prefix.empty()) {
+        throw NestedStoreError(fmt::format(
+            "store names '{}', but only an outermost field can stay at its site; name '{}', or return the "
+            "field at the top of the result",
+            name, prefix.substr(0, prefix.find('.'))));
+      }
       DeclareStorePolicy(field, options["store"][name].get<std::string>());
       options["store"].erase(name);
     }

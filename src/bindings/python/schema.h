@@ -8,6 +8,11 @@
 
 namespace metacomm::python {
 
+// The option `store` names a field inside another one, so no result can be saved.
+struct NestedStoreError : Error {
+  explicit NestedStoreError(const std::string& message) : Error(ErrorCode::kInvalidArgument, message) {}
+};
+
 // Returns the type in the native ABI.
 TypePtr ParseSchema(const nlohmann::json& schema);
 // `options` has `schema`, and `units` and `precision` by field name. A result that is not a record becomes

@@ -132,8 +132,9 @@ bool IsSystemPath(const fs::path& path) {
 }
 
 bool HasScriptExtension(const fs::path& path) {
-  constexpr std::array<std::string_view, 13> kExtensions = {
-      ".py", ".sh", ".bash", ".csh", ".r", ".R", ".pl", ".jl", ".m", ".rb", ".js", ".tcl", ".lua"};
+  constexpr std::string_view kExtensions[] = {".py",  ".sh",  ".bash", ".csh", ".ksh", ".zsh", ".r",
+                                              ".R",   ".pl",  ".jl",   ".m",   ".rb",  ".js",  ".tcl",
+                                              ".lua", ".awk", ".sed",  ".ncl", ".jar"};
   return std::ranges::count(kExtensions, path.extension().native()) > 0;
 }
 

@@ -35,6 +35,7 @@ class CodeSnapshot {
 
   // Whether the file, or a link or renamed directory in `path`, has changed since the instant.
   bool IsLater(const std::string& path) const;
+  Duration time() const { return time_; }
   // Copies the file and its links, unless it is later. Returns whether the tree has a file for `path`.
   bool AddFile(const std::string& path) const;
 

@@ -26,6 +26,7 @@ using Type = FileState::Type;
 constexpr size_t kMaxAddedFileCount = 1000;
 constexpr int kMaxFollowedCodeLinkCount = 40;  // As in path_resolution(7).
 constexpr size_t kMaxDataStampCount = 50'000;
+constexpr const char* kSearchVariables[] = {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"};
 
 std::string ReadFirstLine(const std::string& path) {
   std::string line;
@@ -33,14 +34,18 @@ std::string ReadFirstLine(const std::string& path) {
   return line;
 }
 
+std::vector<std::string> ParseSearchPath(std::string_view search_path) {
+  std::vector<std::string> directories;
+  for (const fs::path entry : SplitText(search_path, ':')) {
+    if (entry.is_absolute()) directories.push_back((entry / "").lexically_normal().parent_path());
+  }
+  return directories;
+}
+
 std::vector<std::string> ListSearchDirectories() {
   std::vector<std::string> directories;
-  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH"}) {
-    const std::string search_path = GetEnvironmentVariable(name);
-    for (const fs::path entry : SplitText(search_path, ':')) {
-      if (entry.is_absolute()) directories.push_back((entry / "").lexically_normal().parent_path());
-    }
-  }
+  for (const char* name : kSearchVariables)
+    std::ranges::move(ParseSearchPath(GetEnvironmentVariable(name)), std::back_inserter(directories));
   return directories;
 }
 
@@ -337,6 +342,7 @@ void CodeView::AddInput(const ObservedFile& file, bool is_rank) {
   if (file.digest == kMissingFileDigest || (is_rank && file.kind == Kind::kModule) ||
       used_copies_.contains(file.path))
     return;
+  if (file.change_time >= newest_input_.change_time) newest_input_ = file;
   if (const auto stamp = data_stamps_.find(file.path);
       stamp != data_stamps_.end() && stamp->second == file.stamp)
     return;
@@ -362,10 +368,23 @@ void CodeView::AddInput(const ObservedFile& file, bool is_rank) {
   }
 }
 
+void CodeView::RecordTestedPath(pid_t thread_id, const std::string& path) {
+  if (unit_search_directories_.size() >= kMaxDataStampCount) return;
+  std::ifstream variables(fmt::format("/proc/{}/environ", thread_id));
+  for (std::string variable; std::getline(variables, variable, '\0');) {
+    const size_t name_size = variable.find('=');
+    if (std::ranges::count(kSearchVariables, std::string_view(variable).substr(0, name_size)) > 0 &&
+        std::ranges::count(ParseSearchPath(variable.substr(name_size + 1)), path) > 0)
+      unit_search_directories_.insert(path);
+  }
+}
+
 bool CodeView::IsCodeSearch(const ObservedFile& file) {
   if (file.kind != Kind::kTestedPath) return false;
   const std::string path = (fs::path(file.GetFilePath()) / "").lexically_normal().parent_path();
-  if (std::ranges::count(search_directories_, path) > 0 || path.ends_with("/site-packages")) return true;
+  if (std::ranges::count(search_directories_, path) > 0 || unit_search_directories_.contains(path) ||
+      path.ends_with("/site-packages"))
+    return true;
   if (!snapshot_) return false;
   // The rules read a polled path again at the attempt's end, when a rebuild may have added or removed it.
   try {
@@ -381,7 +400,12 @@ bool CodeView::IsCodeSearch(const ObservedFile& file) {
 void CodeView::FinishReport(AttemptReport& report) {
   std::erase_if(report.files, [&](const ObservedFile& file) { return IsCodeSearch(file); });
   const std::map<std::string, Copy> used_copies = std::exchange(used_copies_, {});
-  const std::string later_path = std::exchange(later_path_, {});
+  std::string later_path = std::exchange(later_path_, {});
+  // Any file may be the script of some interpreter.
+  if (const ObservedFile newest = std::exchange(newest_input_, {}); later_path.empty() && snapshot_ &&
+                                                                    newest.change_time >= snapshot_->time() &&
+                                                                    !used_copies.contains(newest.path))
+    later_path = newest.path;
   for (const auto& [path, copy] : used_copies) {
     if (later_path.empty() || !report.conflict.empty() || !snapshot_ || !IsChanged(copy)) continue;
     report.conflict = fmt::format(

@@ -37,7 +37,9 @@ class CodeView {
 
   // Call when an attempt first opens `file`, before the kernel does.
   void AddInput(const ObservedFile& file, bool is_rank);
-  // Ends the attempt. It has a conflict if it has used code of two instants.
+  // The thread has tested `path`, which may be in a search path that a unit has set for itself.
+  void RecordTestedPath(pid_t thread_id, const std::string& path);
+  // Ends the attempt. It has a conflict if it has used the copy of changed code, and a later file.
   void FinishReport(AttemptReport& report);
 
  private:
@@ -88,6 +90,7 @@ class CodeView {
   FileRules& rules_;
   std::string base_;  // The snapshot directory without links, and with a final slash.
   std::vector<std::string> search_directories_, private_directories_;
+  std::set<std::string> unit_search_directories_;  // See RecordTestedPath.
   uint64_t round_ = 0;
   CodeScope scope_ = CodeScope::kAll;
   bool has_opened_snapshot_ = false;
@@ -100,6 +103,7 @@ class CodeView {
   // Of the current attempt.
   std::map<std::string, Copy> used_copies_;
   std::string later_path_;  // Of code that it has used, and that is not as it was at the snapshot's instant.
+  ObservedFile newest_input_;
   std::vector<std::filesystem::path> attempt_directories_;
 };
 

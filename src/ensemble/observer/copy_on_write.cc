@@ -26,10 +26,15 @@ void CopyOnWrite::PrepareOpen(const std::string& path, int flags) const {
   const bool is_update = (flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_APPEND)) == 0;
   struct stat status{};
   if (paths_.empty() || (flags & (O_ACCMODE | O_NOFOLLOW)) == O_RDONLY || (flags & O_PATH) != 0 ||
-      (flags & O_EXCL) != 0 || (is_update && !copies_for_update_) || stat(path.c_str(), &status) != 0)
+      (flags & O_EXCL) != 0 || stat(path.c_str(), &status) != 0)
     return;
   const auto shared = paths_.find({status.st_dev, status.st_ino});
   if (shared == paths_.end()) return;
+  if (is_update && !copies_for_update_) {
+    if ((flags & O_ACCMODE) != O_RDONLY && (status.st_mode & kUpdateMarkMode) == 0)
+      chmod(path.c_str(), status.st_mode | kUpdateMarkMode);
+    return;
+  }
   const fs::path shared_path = shared->second;
   // The member's own symbolic links stay links.
   fs::path link = path;

@@ -1,11 +1,16 @@
 // Gives a member its own copy of a staged file that shares an inode, before the member can write to it.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 
 #include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
+
+// A shared inode gets this bit before a member opens it for writing without a copy.
+constexpr mode_t kUpdateMarkMode = S_ISVTX;
 
 class CopyOnWrite {
  public:

@@ -6,14 +6,11 @@
 #include <csignal>
 #include <utility>
 
-#include "ensemble/observer/fence_directory.h"
-
 namespace metacomm {
 namespace {
 
 // A waiting thread is admitted within this time.
 constexpr std::chrono::microseconds kFenceTickInterval = 100ms;
-constexpr size_t kMaxCachedDirectoryCount = 10'000;
 
 volatile sig_atomic_t has_fence_tick = 0;
 
@@ -30,7 +27,7 @@ FenceGuard::FenceGuard(FencePage& page, FileEnvironment& files, const FileRules&
     : page_(page),
       files_(files),
       rules_(rules),
-      run_id_(run_id),
+      fence_directories_(run_id),
       temporary_directory_(std::move(temporary_directory)) {
   struct sigaction action{};
   action.sa_handler = [](int) { has_fence_tick = 1; };
@@ -118,12 +115,10 @@ bool FenceGuard::AdmitDescriptorWrite(const std::string& resolved_path) {
 
 bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access) {
   if (access == FileAccess::kExtend && page_.execution.is_check) return true;
-  if (fence_directories_.size() >= kMaxCachedDirectoryCount) fence_directories_.clear();
-  const auto [entry, is_new] =
-      fence_directories_.try_emplace(resolved_path.substr(0, resolved_path.rfind('/')));
-  if (is_new) entry->second = FindFenceDirectory(resolved_path, run_id_);
-  if (entry->second.empty()) return true;
-  if (is_new) used_directories_.insert(entry->second);
+  const std::string& directory =
+      fence_directories_.FindDirectory(resolved_path, access == FileAccess::kOverwrite);
+  if (directory.empty()) return true;
+  used_directories_.insert(directory);
   const TimePoint now = GetMonotonicTime();
   if (!fence_) {
     links_.SetLaunchEpoch(page_.execution.launch_epoch);
@@ -136,7 +131,7 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
     poll_time_ = now;
     SetFenceTimer(kFenceTickInterval);
   }
-  const bool is_admitted = fence_->AdmitAccess(entry->second, access, now);
+  const bool is_admitted = fence_->AdmitAccess(directory, access, now);
   page_.epoch = fence_->epoch();
   if (is_admitted) return true;
   const std::optional<FenceToken>& blocker = fence_->blocker();

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <functional>
 #include <set>
-#include <unordered_map>
 
+#include "ensemble/observer/fence_directory.h"
 #include "ensemble/observer/fence_links.h"
 #include "ensemble/observer/fence_status.h"
 #include "ensemble/observer/file_rules.h"
@@ -66,10 +66,9 @@ class FenceGuard {
   FencePage& page_;
   FileEnvironment& files_;
   const FileRules& rules_;
-  const uint64_t run_id_;
+  FenceDirectoryCache fence_directories_;
   const std::string temporary_directory_;
   FenceLinks links_;
-  std::unordered_map<std::string, std::string> fence_directories_;  // By the parent of a path.
   std::set<std::string> used_directories_;
   uint64_t unit_id_ = 0;
 

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/files/private_directory.h"
 #include "base/system/file_descriptor.h"
 
 namespace metacomm {
@@ -59,7 +60,8 @@ void FenceLinks::EndLaunch(const std::string& directory) const {
   const std::string tokens = directory + "/units",
                     removed_tokens = fmt::format("{}.{}", tokens, launch_epoch_);
   std::error_code error;
-  if (launch_epoch_ != 0 && !HasLaunchEnded(directory) && std::filesystem::exists(tokens, error) &&
+  if (launch_epoch_ != 0 && IsOwnEntry(directory) && !HasLaunchEnded(directory) &&
+      std::filesystem::exists(tokens, error) &&
       ReplaceLink(directory + "/ended", std::to_string(launch_epoch_)) &&
       rename(tokens.c_str(), removed_tokens.c_str()) == 0)
     std::filesystem::remove_all(removed_tokens, error);
@@ -82,9 +84,13 @@ std::optional<FenceToken> FenceLinks::ReadToken(const FenceKey& key) {
 
 FenceStore::Creation FenceLinks::CreateToken(const FenceKey& key, const FenceToken& token) {
   const std::string path = GetTokenPath(key), text = FormatToken(token);
+  if (!IsOwnEntry(key.directory) && mkdir(key.directory.c_str(), 0700) != 0) {
+    const int error_number = errno;
+    if (!IsOwnEntry(key.directory)) return ReportFailure(path, error_number);
+  }
   bool is_created = symlink(text.c_str(), path.c_str()) == 0;
   if (!is_created && errno == ENOENT) {
-    for (const std::string& directory : {key.directory, key.directory + "/units", GetTokenDirectory(key)})
+    for (const std::string& directory : {key.directory + "/units", GetTokenDirectory(key)})
       mkdir(directory.c_str(), 0700);
     is_created = symlink(text.c_str(), path.c_str()) == 0;
   }
@@ -94,6 +100,10 @@ FenceStore::Creation FenceLinks::CreateToken(const FenceKey& key, const FenceTok
   // The first token may have been released since. Any other entry would make the caller loop.
   if (struct stat status{}; error_number == EEXIST && (lstat(path.c_str(), &status) != 0 || ReadToken(key)))
     return Creation::kExists;
+  return ReportFailure(path, error_number);
+}
+
+FenceStore::Creation FenceLinks::ReportFailure(const std::string& path, int error_number) {
   if (!std::exchange(has_logged_failure_, true)) {
     LogMessage(
         fmt::format("cannot create the symbolic link {}: {}; two executions of a unit may overwrite "

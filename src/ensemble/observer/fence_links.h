@@ -22,6 +22,7 @@ class FenceLinks : public FenceStore {
 
  private:
   bool HasLaunchEnded(const std::string& directory) const;
+  Creation ReportFailure(const std::string& path, int error_number);
 
   uint64_t launch_epoch_ = 0;
   bool has_logged_failure_ = false;

@@ -9,7 +9,6 @@
 
 #include "base/files/file_system.h"
 #include "base/system/file_descriptor.h"
-#include "ensemble/observer/fence_directory.h"
 #include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
@@ -43,15 +42,13 @@ bool JournalFileContains(const std::string& path, ByteView key) {
 
 }  // namespace
 
-std::vector<std::string> PathJournal::ListDirectories(const std::string& path, bool is_shared) {
+std::vector<std::string> PathJournal::ListDirectories(const std::string& path, bool is_shared, bool creates) {
   std::vector<std::string> directories;
   if (!table_directory_.empty())
     directories.push_back(fmt::format("{}/paths-{:x}", table_directory_, run_id_));
   if (!is_shared) return directories;
-  if (fence_directories_.size() >= kMaxCachedJournalEntryCount) fence_directories_.clear();
-  const auto [entry, is_new] = fence_directories_.try_emplace(GetParentDirectory(path));
-  if (is_new) entry->second = FindFenceDirectory(path, run_id_);
-  if (!entry->second.empty()) directories.push_back(entry->second + "/paths");
+  if (const std::string& directory = fence_directories_.FindDirectory(path, creates); !directory.empty())
+    directories.push_back(directory + "/paths");
   return directories;
 }
 
@@ -60,7 +57,7 @@ void PathJournal::AppendPath(const std::string& path, bool is_shared) {
   if (appended_keys_.size() >= kMaxCachedJournalEntryCount) appended_keys_.clear();
   if (!appended_keys_.insert(key + (is_shared ? 1 : 0)).second) return;
   const Bytes bytes = EncodeJournalKey(key);
-  for (const std::string& directory : ListDirectories(path, is_shared)) {
+  for (const std::string& directory : ListDirectories(path, is_shared, true)) {
     const auto open_file = [file_path = GetJournalFilePath(directory, key)] {
       return FileDescriptor(open(file_path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
     };
@@ -76,7 +73,7 @@ void PathJournal::AppendPath(const std::string& path, bool is_shared) {
 
 bool PathJournal::ContainsPath(const std::string& path, bool is_shared) {
   const uint64_t key = ComputePathKey(path);
-  return std::ranges::any_of(ListDirectories(path, is_shared), [&](const std::string& directory) {
+  return std::ranges::any_of(ListDirectories(path, is_shared, false), [&](const std::string& directory) {
     return JournalFileContains(GetJournalFilePath(directory, key), EncodeJournalKey(key));
   });
 }

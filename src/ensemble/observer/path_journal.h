@@ -3,9 +3,10 @@
 
 #include <cstdint>
 #include <string>
-#include <unordered_map>
 #include <unordered_set>
 #include <vector>
+
+#include "ensemble/observer/fence_directory.h"
 
 namespace metacomm {
 
@@ -15,7 +16,7 @@ class PathJournal {
  public:
   // The site's journal is in `table_directory`, or nowhere if that is empty.
   PathJournal(std::string table_directory, uint64_t run_id)
-      : table_directory_(std::move(table_directory)), run_id_(run_id) {}
+      : table_directory_(std::move(table_directory)), run_id_(run_id), fence_directories_(run_id) {}
 
   // Call it before the change. With `is_shared`, other sites learn of it too.
   void AppendPath(const std::string& path, bool is_shared);
@@ -23,12 +24,12 @@ class PathJournal {
   bool ContainsPath(const std::string& path, bool is_shared);
 
  private:
-  std::vector<std::string> ListDirectories(const std::string& path, bool is_shared);
+  std::vector<std::string> ListDirectories(const std::string& path, bool is_shared, bool creates);
 
   const std::string table_directory_;
   const uint64_t run_id_;
+  FenceDirectoryCache fence_directories_;
   std::unordered_set<uint64_t> appended_keys_;
-  std::unordered_map<std::string, std::string> fence_directories_;  // By parent directory.
 };
 
 }  // namespace metacomm

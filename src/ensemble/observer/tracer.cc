@@ -536,6 +536,8 @@ class Tracer {
       HandlePathCall(thread_id, tracee, stop, *call, host_path);
     }
     tracee.tested_path = rules_.TakeUnconfirmedPath();
+    if (tracee.tested_path && call->operation == Operation::kReadStatus)
+      code_view_.RecordTestedPath(thread_id, *tracee.tested_path);
     // /proc shows the affinity, and exec changes the id of any thread but a process's first.
     const bool changes_id = call->operation == Operation::kExecute && !IsThreadOf(thread_id, thread_id);
     return path.starts_with("/proc/") || changes_id ? Binding::kNone : Binding::kAllowed;

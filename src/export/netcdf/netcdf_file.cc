@@ -9,11 +9,28 @@
 #include "base/error.h"
 #include "table/output/formats/shared_library.h"
 
+#ifdef METACOMM_LINKS_FORMAT_LIBRARIES
+extern "C" int H5dont_atexit();  // NOLINT(readability-identifier-naming): HDF5 defines it.
+#endif
+
 namespace metacomm {
+namespace {
+
+// The handler crashes on a file whose close has failed, as on a full disk.
+void DisableHdf5ExitHandler() {
+#ifdef METACOMM_LINKS_FORMAT_LIBRARIES
+  H5dont_atexit();
+#else
+  reinterpret_cast<int (*)()>(FindNetcdfFunction("H5dont_atexit"))();
+#endif
+}
+
+}  // namespace
 
 NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
   // No other process knows the file yet, and HDF5 would fail on a file system without flock.
   setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);
+  DisableHdf5ExitHandler();
   // An absolute path, because the library interprets some relative ones as URLs.
   const std::string absolute_path = std::filesystem::absolute(path_);
   CheckStatus(NETCDF_FUNCTION(nc_create)(absolute_path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_id_),

@@ -1,5 +1,6 @@
 #include "gateway/server/store_service.h"
 
+#include "base/files/private_directory.h"
 #include "ensemble/input/checked_record.h"
 
 namespace metacomm {
@@ -34,6 +35,8 @@ void StoreService::RunSyncTask(DiskTask task) {
   sync_threads_[sync_task_count_++ % kSyncThreadCount].Submit(
       [this, task = std::move(task)] { scheduler_.Post(task(GetPosixFileSystem())); });
 }
+
+void StoreService::ClaimDirectory(const std::string& path) { ClaimPrivateDirectory(path, "store_directory"); }
 
 uint64_t StoreService::MeasureFreeSpace(const std::string& path) { return GetAvailableSize(path); }
 

@@ -27,6 +27,7 @@ class StoreService : private StoreEnvironment {
   bool IsReachable(GatewayId gateway) override { return gateway_.IsReachable(gateway); }
   void RunDiskTask(DiskTask task) override;
   void RunSyncTask(DiskTask task) override;
+  void ClaimDirectory(const std::string& path) override;
   uint64_t MeasureFreeSpace(const std::string& path) override;
 
   EventScheduler& scheduler_;

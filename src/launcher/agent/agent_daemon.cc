@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/checksum.h"
+#include "base/files/private_directory.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/launch_record.h"
 #include "launcher/agent/site_autonomy.h"
@@ -372,34 +373,14 @@ class AgentDaemon {
   std::map<Path, SupervisorThread> supervisor_threads_;
 };
 
-// Creates the directory with mode 0700. It may be below /tmp or a scratch directory, where anyone can take
-// its name.
-void ClaimPrivateDirectory(const Path& directory) {
-  std::filesystem::create_directories(directory.parent_path());
-  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST)
-    ThrowSystemError("cannot create " + directory.string());
-  const auto get_owner = [](const Path& path) {
-    struct stat status{};
-    if (lstat(path.c_str(), &status) != 0) ThrowSystemError("cannot read " + path.string());
-    return status.st_uid;
-  };
-  // A file server may map this user to another id, which a new file shows.
-  const uid_t owner = get_owner(directory);
-  if (owner != geteuid() && owner != get_owner(TemporaryDirectory(directory).path())) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        fmt::format("{} belongs to user {}; give the site another `directory`", directory.string(), owner));
-  }
-  CreatePrivateDirectory(directory);
-}
-
 // Returns the canonical path.
 Path PinAgentDirectory(const AgentOptions& options) {
   if (options.output_run_id != 0) {
     PinOutputDirectory(options.directory, options.output_run_id);
     return options.directory;
   }
-  ClaimPrivateDirectory(options.directory);
+  ClaimPrivateDirectory(options.directory, "directory");
+  CreatePrivateDirectory(options.directory);
   std::filesystem::create_directories(options.directory / kLogsDirectory);
   CreatePrivateDirectory(options.directory / kRunDirectory);
   Path directory = std::filesystem::canonical(options.directory);

@@ -21,6 +21,7 @@ void LocalStore::RunTask(std::function<void(const BlobDirectory&)> task,
       [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) {
         std::optional<Error> failure;
         try {
+          if (!context_.job.sites[context_.site].store_directory.empty()) environment_.ClaimDirectory(path_);
           task(BlobDirectory(file_system, path_));
         } catch (const Error& error) {
           LogMessage(error.what());

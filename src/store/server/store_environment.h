@@ -23,7 +23,8 @@ class StoreEnvironment {
   virtual void RunDiskTask(DiskTask task) = 0;
   // For a task that waits for syncs. It may run beside any other task, and in any order.
   virtual void RunSyncTask(DiskTask task) = 0;
-  // Called from a DiskTask.
+  // These are called from a DiskTask. ClaimDirectory is as ClaimPrivateDirectory, for a `store_directory`.
+  virtual void ClaimDirectory(const std::string& /*path*/) {}
   virtual uint64_t MeasureFreeSpace(const std::string& path) = 0;
 };
 

@@ -69,8 +69,11 @@ StageRunner::StageRunner(StageDescription description, MemberRunner& runner)
       runner_(runner),
       columns_(runner.definition().column_names),
       templates_(ParseCommandTemplate(runner.definition().command, columns_)) {
-  for (const InputFile& file : runner.definition().templates)
-    templates_.emplace_back(AsText(file.contents), TextTemplate::Syntax::kFile, file.target, columns_);
+  for (const InputFile& file : runner.definition().templates) {
+    const std::string_view text = AsText(file.contents);
+    templates_.emplace_back(text, SelectFileSyntax(file.target, text, runner.definition().command),
+                            file.target, columns_);
+  }
 }
 
 StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription::Reference& reference,

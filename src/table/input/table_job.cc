@@ -1,6 +1,7 @@
 #include "table/input/table_job.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -11,6 +12,7 @@
 
 #include "base/checksum.h"
 #include "base/files/file_parts.h"
+#include "base/files/file_version.h"
 #include "table/input/text.h"
 #include "wire/directory_layout.h"
 
@@ -56,17 +58,28 @@ void VisitMetadata(T& value, const auto& visit) {
   }
 }
 
-// Returns the permissions that the sources of all contents in `definition` grant.
-std::filesystem::perms IntersectPermissions(const MemberDefinition& definition) {
-  auto permissions = std::filesystem::perms::all;
+// Returns the permissions that the table and the sources of all contents in `job` grant to a copy in
+// `directory`.
+std::filesystem::perms IntersectPermissions(const TableJob& job, const std::string& directory) {
+  const MemberDefinition& definition = job.definition;
+  std::vector<FileMetadata> sources;
+  // The table may be gone when table.bin is written again.
+  for (const std::filesystem::path& path : {std::filesystem::path(job.working_directory) / job.table_path,
+                                            std::filesystem::path(GetTableJobPath(directory))}) {
+    if (std::error_code error; sources.empty() && std::filesystem::is_regular_file(path, error))
+      sources.push_back(ReadFileMetadata(path));
+  }
   for (const auto* files :
        {&definition.templates, &definition.shared_inputs, &definition.command_files.staged}) {
     for (const InputFile& file : *files) {
-      if (!file.contents.empty() && file.metadata.mode != 0)
-        permissions &= static_cast<std::filesystem::perms>(file.metadata.mode);
+      if (!file.contents.empty() && file.metadata.mode != 0) sources.push_back(file.metadata);
     }
   }
-  return permissions;
+  FileMetadata intersection{.mode = ACCESSPERMS};
+  for (const FileMetadata& source : sources)
+    intersection.mode = (intersection.mode & source.GetPermissions()) |
+                        ((intersection.mode | source.mode) & ~uint32_t{ACCESSPERMS});
+  return static_cast<std::filesystem::perms>(intersection.GetCopyPermissions(ReadDeniedMode(directory)));
 }
 
 // Version 1 has the contents of every file, and ends MemberDefinition and TableJob earlier.
@@ -227,6 +240,29 @@ Json BuildAttributes(const TableJob& job, uint64_t row_count) {
 
 }  // namespace
 
+uint32_t ReadDeniedMode(const std::string& directory) {
+  uint32_t mode = 0;
+  std::error_code error;
+  for (std::filesystem::path path =
+           std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error);
+       path.has_relative_path(); path = path.parent_path()) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IXOTH) != 0) continue;
+    mode |= (status.st_mode & S_IXGRP) != 0 ? S_IRWXO : S_IRWXO | S_IRWXG;
+  }
+  return mode;
+}
+
+FileMetadata ReadFileMetadata(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(path, error).parent_path();
+  const uint32_t denied_mode = directory.empty() ? 0 : ReadDeniedMode(directory);
+  return {(status.st_mode & ACCESSPERMS) | denied_mode << FileMetadata::kDeniedModeShift,
+          GetFileVersion(status).modification_time};
+}
+
 const InputFile* MemberDefinition::FindInputFile(const std::string& path) const {
   const std::string target = std::filesystem::path(path).lexically_normal();
   for (const auto* files : {&templates, &shared_inputs}) {
@@ -265,7 +301,7 @@ void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   TableFileWriter file;
   file.writer().WriteRaw(AsBytes(kSignature));
   WriteJob(file, job);
-  WriteTableFile(file, IntersectPermissions(job.definition), output_directory);
+  WriteTableFile(file, IntersectPermissions(job, output_directory), output_directory);
 }
 
 void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory) {
@@ -292,7 +328,7 @@ void StoreStudyJobs(const StoredJobs& stored, const std::string& output_director
     writer.WriteBlob(job_writer.bytes());
     write_table(members);
     write_table(stored.tables[index]);
-    permissions &= IntersectPermissions(job.definition);
+    permissions &= IntersectPermissions(job, output_directory);
   }
   WriteTableFile(file, permissions, output_directory);
 }

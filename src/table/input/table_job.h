@@ -19,10 +19,26 @@ constexpr std::string_view kKeptFilePrefix = "metacomm_file_";
 // What a copy keeps of its source besides the contents. It is no part of a job's identity, since `cp -r`
 // changes it, and so only the functions named ...WithMetadata serialize it.
 struct FileMetadata {
-  uint32_t mode = 0;             // The permission bits, or 0 if they are unknown.
+  // The permission bits, or 0 if they are unknown. Above kDeniedModeShift, it has the result of
+  // ReadDeniedMode for the source.
+  uint32_t mode = 0;
   Duration modification_time{};  // Since the Unix epoch.
   METACOMM_FIELDS(mode, modification_time)
+
+  static constexpr uint32_t kDeniedModeShift = 16;
+  uint32_t GetPermissions() const { return mode & ((1U << kDeniedModeShift) - 1); }
+  // Returns the permission bits with which a copy is no more readable than the source. `copy_denied_mode` is
+  // the result of ReadDeniedMode for its directory. A copy that is as hidden as the source keeps its mode.
+  uint32_t GetCopyPermissions(uint32_t copy_denied_mode) const {
+    return GetPermissions() & ~((mode >> kDeniedModeShift) & ~copy_denied_mode);
+  }
 };
+
+// Returns the permission bits of the group and of others, as far as they cannot search `directory` or one of
+// its ancestors.
+uint32_t ReadDeniedMode(const std::string& directory);
+// Throws kSystem.
+FileMetadata ReadFileMetadata(const std::string& path);
 
 // A symbolic link among the staged files. What it leads to is also listed as files at or below its target,
 // which are staged if the link is not.

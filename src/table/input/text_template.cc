@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "base/error.h"
 #include "table/input/number_text.h"
+#include "table/input/shell_quoting.h"
 
 namespace metacomm {
 namespace {
@@ -71,11 +73,15 @@ ScannedTemplate ScanPestFields(std::string_view text, size_t body_offset, char m
   return scanned;
 }
 
+bool IsFileSyntax(TextTemplate::Syntax syntax) {
+  return syntax == TextTemplate::Syntax::kFile || syntax == TextTemplate::Syntax::kShellFile;
+}
+
 ScannedTemplate ScanTemplate(std::string_view text, TextTemplate::Syntax syntax) {
   const size_t line_size = std::min(text.find('\n'), text.size());
   const std::string_view line = TrimWhitespace(RemoveFileMarks(text.substr(0, line_size)));
   const std::string keyword = ToLowerCase(line.substr(0, 3));
-  if (syntax != TextTemplate::Syntax::kFile || (keyword != "ptf" && keyword != "jtf") ||
+  if (!IsFileSyntax(syntax) || (keyword != "ptf" && keyword != "jtf") ||
       TrimWhitespace(line.substr(3)).size() != 1) {
     return ScanBraces(text);
   }
@@ -124,14 +130,14 @@ std::string DescribeUnknownName(std::string_view name, const NameIndex& columns)
                   names.size() > kMaxShownCount ? ", ..." : ""));
 }
 
-bool IsShellMetacharacter(unsigned char byte) {
-  return byte < 0x80 && std::isalnum(byte) == 0 && std::string_view("_.,:+-=@%/").find(byte) == kNotFound;
+bool IsShellName(std::string_view path) {
+  constexpr std::string_view kShells[] = {"ash",  "bash",  "csh", "dash", "fish", "ksh",
+                                          "mksh", "rbash", "sh",  "tcsh", "zsh"};
+  return std::ranges::count(kShells, SplitText(path, '/').back()) > 0;
 }
 
 // Returns the index of the script if command[shell_index] is a shell, or flock, with the option -c.
 std::optional<size_t> FindShellScript(const std::vector<std::string>& command, size_t shell_index) {
-  constexpr std::string_view kShells[] = {"ash",  "bash",  "csh", "dash", "fish", "ksh",
-                                          "mksh", "rbash", "sh",  "tcsh", "zsh"};
   const std::string_view name = SplitText(command[shell_index], '/').back();
   if (name == "flock") {
     // Its usage is: flock [OPTIONS] FILE -c SCRIPT. The values of its options are numbers.
@@ -142,7 +148,7 @@ std::optional<size_t> FindShellScript(const std::vector<std::string>& command, s
         index + 2 < command.size() && (command[index + 1] == "-c" || command[index + 1] == "--command");
     return has_script ? std::optional(index + 2) : std::nullopt;
   }
-  if (std::ranges::count(kShells, name) == 0) return std::nullopt;
+  if (!IsShellName(name)) return std::nullopt;
   bool has_script = false;
   for (size_t index = shell_index + 1; index < command.size(); ++index) {
     const std::string& argument = command[index];
@@ -228,8 +234,8 @@ TextTemplate::TextTemplate(std::string_view text, Syntax syntax, std::string sou
   const auto refuse = [&](size_t offset, const std::string& problem) {
     const auto line_number = 1 + std::ranges::count(text.substr(0, offset), '\n');
     throw Error(ErrorCode::kInvalidArgument,
-                syntax == Syntax::kFile ? fmt::format("{}:{}: {}", source_name_, line_number, problem)
-                                        : fmt::format("{}: {}", source_name_, problem));
+                IsFileSyntax(syntax) ? fmt::format("{}:{}: {}", source_name_, line_number, problem)
+                                     : fmt::format("{}: {}", source_name_, problem));
   };
   const ScannedTemplate scanned = ScanTemplate(text, syntax);
   if (scanned.unpaired_marker_offset)
@@ -263,6 +269,16 @@ TextTemplate::TextTemplate(std::string_view text, Syntax syntax, std::string sou
     offset = end;
   }
   suffix_ += text.substr(offset);
+  if (syntax != Syntax::kShellFile) return;
+  // One letter stands for each cell.
+  std::string script;
+  for (const Placeholder& placeholder : placeholders_) script.append(placeholder.prefix).push_back('x');
+  const std::vector<bool> is_quoted = FindQuotedOffsets(script);
+  size_t size = 0;
+  for (Placeholder& placeholder : placeholders_) {
+    size += placeholder.prefix.size();
+    placeholder.is_quoted = is_quoted[size++];
+  }
 }
 
 std::vector<std::string> TextTemplate::ListNames(std::string_view text, Syntax syntax) {
@@ -290,7 +306,7 @@ std::vector<FixedField> TextTemplate::ListFixedFields() const {
 
 std::optional<size_t> TextTemplate::FindSoleColumn() const {
   if (placeholders_.size() != 1 || !suffix_.empty()) return std::nullopt;
-  const auto& [kind, field, prefix] = placeholders_[0];
+  const auto& [kind, field, prefix, is_quoted] = placeholders_[0];
   if (kind != Placeholder::Kind::kColumn || field.width > 0 || !prefix.empty()) return std::nullopt;
   return field.column_index;
 }
@@ -324,19 +340,27 @@ std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_
                       "sh -c 'model \"$1\"' sh {{column}}",
                       QuoteText(cell), source_name_)};
     }
+    if (syntax_ == Syntax::kShellFile &&
+        std::ranges::any_of(cell, placeholder.is_quoted ? IsQuotedMetacharacter : IsShellMetacharacter)) {
+      return CellProblem{field.column_index,
+                         fmt::format("the shell would interpret {} in the script {}; pass the cell as an "
+                                     "argument, as in: sh SCRIPT {{column}}, and write \"$1\" in the script",
+                                     QuoteText(cell), source_name_)};
+    }
   }
   return std::nullopt;
 }
 
 bool TextTemplate::RestrictsCells() const {
   return std::ranges::any_of(placeholders_, [&](const Placeholder& placeholder) {
-    return syntax_ == Syntax::kShellScript || placeholder.field.is_integer || placeholder.field.width > 0;
+    return syntax_ == Syntax::kShellScript || syntax_ == Syntax::kShellFile || placeholder.field.is_integer ||
+           placeholder.field.width > 0;
   });
 }
 
 std::string TextTemplate::Render(uint64_t unit_id, std::span<const std::string_view> cells) const {
   std::string text;
-  for (const auto& [kind, field, prefix] : placeholders_) {
+  for (const auto& [kind, field, prefix, is_quoted] : placeholders_) {
     std::string value;
     if (kind != Placeholder::Kind::kColumn) {
       value = std::to_string(kind == Placeholder::Kind::kSeed ? DeriveSeed(unit_id) : unit_id);
@@ -356,6 +380,29 @@ uint32_t DeriveSeed(uint64_t unit_id) {
   const uint64_t base = (unit_id % (kPrime - 1) + 1) * 1'327'217'885 % kPrime;
   const uint64_t square = base * base % kPrime;
   return square * square % kPrime * base % kPrime;
+}
+
+TextTemplate::Syntax SelectFileSyntax(const std::string& target, std::string_view text,
+                                      const std::vector<std::string>& command) {
+  const std::filesystem::path path = target;
+  const auto select_syntax = [](bool is_script) {
+    return is_script ? TextTemplate::Syntax::kShellFile : TextTemplate::Syntax::kFile;
+  };
+  if (text.starts_with("#!")) {
+    const std::string_view line = TrimWhitespace(text.substr(2, text.find('\n') - 2));
+    if (std::ranges::any_of(SplitText(line, ' '), IsShellName)) return select_syntax(true);
+  }
+  // A wrapper may source it.
+  if (path.has_extension() && IsShellName(path.extension().native().substr(1))) return select_syntax(true);
+  for (auto word = command.begin(); word != command.end(); ++word) {
+    if (!IsShellName(*word)) continue;
+    const auto script = std::find_if(word + 1, command.end(), [](const std::string& argument) {
+      return argument.find_first_of("-+") != 0;
+    });
+    if (script != command.end() && std::filesystem::path(*script).lexically_normal() == path)
+      return select_syntax(true);
+  }
+  return select_syntax(false);
 }
 
 std::vector<TextTemplate> ParseCommandTemplate(const std::vector<std::string>& command,

@@ -32,8 +32,9 @@ struct FixedField {
 class TextTemplate {
  public:
   // kBraces has "{name}" and "{name:width}". kFile is a PEST template if it starts with "ptf" or "jtf" and a
-  // marker, and otherwise kBraces. kShellScript is kBraces for cells without shell metacharacters.
-  enum class Syntax : uint8_t { kBraces, kFile, kShellScript };
+  // marker, and otherwise kBraces. kShellScript is kBraces for cells without shell metacharacters. kShellFile
+  // is kFile for cells that stay text where a shell finds them, inside or outside quotes.
+  enum class Syntax : uint8_t { kBraces, kFile, kShellScript, kShellFile };
 
   // `source_name` names the text in messages. Throws kInvalidArgument for what looks like a placeholder, but
   // is not one for `columns`, "unit_id" or "seed".
@@ -62,6 +63,7 @@ class TextTemplate {
     Kind kind = Kind::kColumn;
     FixedField field;  // A width of zero is unlimited.
     std::string prefix;
+    bool is_quoted = false;  // In a kShellFile.
   };
 
   static std::optional<Placeholder> FindPlaceholder(std::string_view name, const NameIndex& columns);
@@ -79,6 +81,10 @@ class TextTemplate {
 
 // A seed in 1 .. 2^31 - 2, different for each unit id below that bound.
 uint32_t DeriveSeed(uint64_t unit_id);
+
+// Returns kShellFile if the template with this `target` and `text` is a shell's script, and otherwise kFile.
+TextTemplate::Syntax SelectFileSyntax(const std::string& target, std::string_view text,
+                                      const std::vector<std::string>& command);
 
 // Returns a template for each argument. The argument of a shell's -c option gets Syntax::kShellScript.
 std::vector<TextTemplate> ParseCommandTemplate(const std::vector<std::string>& command,

@@ -123,7 +123,8 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const Membe
   // Many models ignore a write that fails for lack of space.
   const auto is_attempt_intact = [this, &scratch] {
     return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() &&
-           scratch.ListModifiedFiles().empty() && !FindFailedWrite(command_runner_.ReadStandardError());
+           scratch.ListModifiedFiles(WasObserved()).empty() &&
+           !FindFailedWrite(command_runner_.ReadStandardError());
   };
   // A resume may replace these without a revision, if no saved result has used them.
   std::string identity =
@@ -273,7 +274,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
   if (!report_.conflict.empty() || !report_.unobservable_reason.empty()) return result;
-  if (const std::vector<std::string> targets = scratch.ListModifiedFiles(); !targets.empty()) {
+  if (const std::vector<std::string> targets = scratch.ListModifiedFiles(WasObserved()); !targets.empty()) {
     for (const std::string& target : targets) stager_.StopSharing(target);
     return std::nullopt;
   }
@@ -285,9 +286,11 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     return ExecutionOutcome{Kind::kInterruption, report_.storage_fault};
   for (const std::string& target : scratch.ListExtendedOutputs(report_.output_appends)) {
     if (result.kind == Kind::kSuccess && !report_.private_overwrites.contains(scratch_prefix_ + target))
-      result = {Kind::kFailure,
-                "the model has appended to the old " + target +
-                    ", which is staged because a link or a wildcard names it; remove that file"};
+      result = {
+          Kind::kFailure,
+          fmt::format("the model has appended to the old {0}, which is staged with a directory; remove that "
+                      "file, or add --input FILE:{0} if the output must begin with it",
+                      target)};
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   if (pinned_executable_ && pinned_executable_->HasChangedDuringAttempt()) return std::nullopt;

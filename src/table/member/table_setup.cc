@@ -104,7 +104,8 @@ TableJob ReadTableJob(const TableRequest& request) {
   job.table_sha256 = Sha256Digest(AsBytes(contents)).FormatDigest();
   ParameterUses uses{definition.command};
   for (size_t index = 0; index < request.templates.size(); ++index)
-    uses.templates.push_back({request.templates[index], AsText(definition.templates[index].contents)});
+    uses.templates.push_back({request.templates[index], AsText(definition.templates[index].contents),
+                              definition.templates[index].target});
   const std::vector<OutputDeclaration> outputs = ParseOutputDeclarations(definition.outputs);
   for (const OutputDeclaration& output : outputs)
     uses.paths.push_back({"output " + output.name, output.file});

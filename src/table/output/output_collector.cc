@@ -126,8 +126,7 @@ std::vector<std::pair<std::string, const OutputDeclaration*>> OutputCollector::L
   std::vector<std::pair<std::string, const OutputDeclaration*>> paths;
   for (size_t index = 0; index < declarations_.size(); ++index) {
     const OutputDeclaration& declaration = declarations_[index];
-    if (declaration.file == OutputDeclaration::kStandardOutputFile || declaration.kind == OutputKind::kFile)
-      continue;
+    if (declaration.file == OutputDeclaration::kStandardOutputFile) continue;
     paths.emplace_back(RenderPath(index, unit_id, cells), &declaration);
   }
   return paths;

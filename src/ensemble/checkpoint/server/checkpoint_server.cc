@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/files/pinned_directory.h"
+#include "base/files/private_directory.h"
 #include "base/system/background_thread.h"
 #include "ensemble/checkpoint/checkpoint_transfer.h"
 #include "ensemble/input/checked_record.h"
@@ -59,7 +60,10 @@ CheckpointServer::CheckpointServer(const ProcessContext& context, FileSystem& fi
           (stored_directory_.empty() ? 1 : context.job.sites[context.site].GetRegularGatewayCount())),
       max_delay_(GetMaxCheckpointDelay(context.job.checkpoint_interval)),
       site_(context.site) {
-  TryStorageOperation([this] { RecoverFiles(directory_, 0); });
+  TryStorageOperation([this] {
+    if (access(stored_directory_.c_str(), F_OK) == 0) ClaimStoreDirectory();
+    RecoverFiles(directory_, 0);
+  });
   if (!stored_directory_.empty())
     TryStorageOperation([this] { RecoverFiles(own_directory_, kOwnDirectoryFlag); });
   thread_ = StartBackgroundThread([this] { ServeTransfers(); });
@@ -264,11 +268,22 @@ void CheckpointServer::StartTransfers(TimePoint now, bool may_stream_uploads) {
   }
 }
 
+void CheckpointServer::ClaimStoreDirectory() const {
+  // See GetStoredCheckpointDirectory.
+  if (!stored_directory_.empty())
+    ClaimPrivateDirectory(GetParentDirectory(GetParentDirectory(stored_directory_)), "store_directory");
+}
+
 CheckpointReply CheckpointServer::StartTransfer(Transfer& transfer, TimePoint now) {
   const CheckpointHeader& header = transfer.request.header;
   const bool is_upload = transfer.request.is_upload;
-  if (is_upload && !has_directory_)
-    has_directory_ = TryStorageOperation([&] { file_system_.CreateDirectories(directory_); });
+  if (is_upload && !has_directory_) {
+    has_directory_ = TryStorageOperation([&] {
+      ClaimStoreDirectory();
+      file_system_.CreateDirectories(directory_);
+    });
+    if (!has_directory_ && !stored_directory_.empty()) return CheckpointReply::kNoSpace;
+  }
   const uint64_t available_size = is_upload ? GetAvailableSize(ResolvePinnedPath(directory_)) : 0;
   std::unique_lock lock(mutex_);
   if (is_upload) {

@@ -60,6 +60,8 @@ class CheckpointServer {
   // Returns the bytes that streamed uploads have written, or nullopt if none has run.
   std::optional<uint64_t> RunTimeSlice(TimePoint end_time, bool may_stream_uploads);
   void StartTransfers(TimePoint now, bool may_stream_uploads);
+  // Throws unless the store around stored_directory_ is this user's.
+  void ClaimStoreDirectory() const;
   CheckpointReply StartTransfer(Transfer& transfer, TimePoint now);
   // Returns false once the transfer has ended.
   bool AdvanceTransfer(Transfer& transfer, bool is_ready, TimePoint now);

@@ -30,16 +30,27 @@ void RemoveIfUnused(int descriptor, const std::string& path) {
     unlink(path.c_str());
 }
 
-}  // namespace
+bool IsOwnLedger(const struct stat& status) { return S_ISREG(status.st_mode) && status.st_uid == geteuid(); }
 
-void RemoveUnusedLedgers(const std::string& path_prefix) {
+std::vector<std::string> ListOwnLedgers(const std::string& path_prefix) {
+  std::vector<std::string> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(std::filesystem::path(path_prefix).parent_path(), error),
        end;
        entry != end; entry.increment(error)) {
-    if (!entry->path().native().starts_with(path_prefix)) continue;
-    if (const FileDescriptor file(open(entry->path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW)); file)
-      RemoveIfUnused(file.get(), entry->path());
+    if (struct stat status{}; entry->path().native().starts_with(path_prefix) &&
+                              lstat(entry->path().c_str(), &status) == 0 && IsOwnLedger(status))
+      paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+}  // namespace
+
+void RemoveUnusedLedgers(const std::string& path_prefix) {
+  for (const std::string& path : ListOwnLedgers(path_prefix)) {
+    if (const FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW)); file)
+      RemoveIfUnused(file.get(), path);
   }
 }
 
@@ -64,15 +75,37 @@ std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_
   return gpu_mask;
 }
 
+// Another user may take any name while no claim exists, and release it at any time.
+void ResourceLedger::OpenFile() {
+  const std::vector<std::string> paths = ListOwnLedgers(path_prefix_);
+  for (uint64_t number = 0; !file_; ++number) {
+    path_ = number == 0 && !paths.empty() ? paths.front() : path_prefix_ + std::to_string(number);
+    FileDescriptor file(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
+    const int error_number = errno;
+    struct stat status{};
+    if (file && fstat(file.get(), &status) == 0 && IsOwnLedger(status)) {
+      file_ = std::move(file);
+    } else if (!file && (lstat(path_.c_str(), &status) != 0 || IsOwnLedger(status))) {
+      errno = error_number;
+      ThrowSystemError("cannot open " + path_);
+    }
+  }
+}
+
 std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
                                                          bool is_queued) {
-  if (!file_) file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!file_) ThrowSystemError("cannot open " + path_);
+  if (!file_) OpenFile();
   if (!LockLedgerByte(file_.get(), 0)) return std::nullopt;
   struct stat status{};
   if (fstat(file_.get(), &status) != 0 || status.st_nlink == 0) {
     file_ = {};
     slot_index_.reset();
+    return std::nullopt;
+  }
+  // Of two files that were created at once, at most one gets claims.
+  if (!slot_index_ && !HasOtherHolder(file_.get(), 0, 0) && ListOwnLedgers(path_prefix_).size() > 1) {
+    ReleaseResources();
+    RemoveUnusedLedgers(path_prefix_);
     return std::nullopt;
   }
   std::vector<ResourceClaim> claims(status.st_size / sizeof(ResourceClaim));

@@ -17,8 +17,8 @@ struct ResourceClaim {
 std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_gpu_mask,
                                  std::span<const ResourceClaim> other_claims, const ResourceAmounts& size);
 
-// Removes the files whose paths begin with `path_prefix`, and in which no process has a claim. This process
-// must have none of them open.
+// Removes this user's files whose paths begin with `path_prefix`, and in which no process has a claim. This
+// process must have none of them open.
 void RemoveUnusedLedgers(const std::string& path_prefix);
 
 // The host's own record of its resources, which holds even while two dispatchers assign units to it. It is a
@@ -26,7 +26,9 @@ void RemoveUnusedLedgers(const std::string& path_prefix);
 // has at most one ledger for each path.
 class ResourceLedger {
  public:
-  ResourceLedger(std::string path, const ResourceAmounts& size) : path_(std::move(path)), size_(size) {}
+  // The file's name is `path`, a dot, and the first number that no other user has taken.
+  ResourceLedger(const std::string& path, const ResourceAmounts& size)
+      : path_prefix_(path + '.'), size_(size) {}
   ResourceLedger(const ResourceLedger&) = delete;
   ~ResourceLedger() { ReleaseResources(); }
 
@@ -37,8 +39,11 @@ class ResourceLedger {
   void ReleaseResources();
 
  private:
-  const std::string path_;
+  void OpenFile();
+
+  const std::string path_prefix_;
   const ResourceAmounts size_;
+  std::string path_;  // Of file_.
   FileDescriptor file_;
   std::optional<size_t> slot_index_;
 };

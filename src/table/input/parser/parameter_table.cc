@@ -30,16 +30,18 @@ std::vector<std::string> ListUsedNames(const ParameterUses& uses) {
 std::vector<TextTemplate> ParseTemplates(const ParameterUses& uses, const NameIndex& columns) {
   std::vector<TextTemplate> templates = ParseCommandTemplate(uses.command, columns);
   if (templates[0].has_placeholders()) RefuseUse("the executable of the command cannot have a placeholder");
-  for (const auto& [source_name, text] : uses.templates) {
-    if (templates.emplace_back(text, Syntax::kFile, source_name, columns).has_placeholders()) continue;
+  for (const auto& [source_name, text, target] : uses.templates) {
+    if (templates.emplace_back(text, SelectFileSyntax(target, text, uses.command), source_name, columns)
+            .has_placeholders())
+      continue;
     RefuseUse(fmt::format(
         "--template {}: the file has no placeholder, such as {{{}}} or a field of a PEST template "
         "that starts with 'ptf ~'; a file that all members get unchanged is a --shared-input",
         source_name, EscapeUnprintable(columns.names()[0])));
   }
-  for (const auto& [source_name, text] : uses.paths)
+  for (const auto& [source_name, text, target] : uses.paths)
     templates.emplace_back(text, Syntax::kBraces, source_name, columns);
-  for (const auto& [source_name, text] : uses.literals) {
+  for (const auto& [source_name, text, target] : uses.literals) {
     for (const std::string& name : TextTemplate::ListNames(text, Syntax::kBraces)) {
       if (!columns.FindName(name) && name != "unit_id" && name != "seed") continue;
       RefuseUse(fmt::format("{}: the placeholder {{{}}} would not be replaced there", source_name, name));

@@ -11,6 +11,7 @@ struct ParameterUses {
   struct Text {
     std::string source_name;  // For messages.
     std::string_view text;
+    std::string target;  // Of a template.
   };
   std::vector<std::string> command;
   std::vector<Text> templates;           // The contents of --template files.

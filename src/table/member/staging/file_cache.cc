@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -13,6 +15,7 @@
 #include "base/checksum.h"
 #include "base/files/file_version.h"
 #include "base/files/process_lock.h"
+#include "ensemble/observer/copy_on_write.h"
 #include "table/input/sha256_digest.h"
 
 namespace metacomm {
@@ -46,18 +49,12 @@ std::optional<struct stat> ReadStatus(const InputFile& file, const std::string& 
   return status;
 }
 
-// The permission bits that a stored copy may have. Members of releases up to 0.3.0 could modify their
-// writable copies unnoticed, so those do not pass for intact.
-mode_t GetAllowedMode(const InputFile& file) {
-  return (file.metadata.mode == 0 ? 0444 : file.metadata.mode & 0444) | S_IRUSR;
-}
-
 // Returns false after an error.
-bool MarkIntact(const InputFile& file, const std::string& path) {
+bool MarkIntact(const std::string& path, mode_t allowed_mode) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return false;
   const timespec times[] = {{0, UTIME_NOW}, ChooseIntactTime(status)};
-  return chmod(path.c_str(), status.st_mode & GetAllowedMode(file)) == 0 &&
+  return chmod(path.c_str(), status.st_mode & allowed_mode) == 0 &&
          utimensat(AT_FDCWD, path.c_str(), times, 0) == 0;
 }
 
@@ -88,9 +85,9 @@ bool HasWrittenBlocks(const std::string& path, const XXH3_state_t& written) {
 
 // Completes the file at `path` from `source`. Returns whether it then has the digest of `file`.
 bool CompleteCopy(const InputFile& file, const std::string& path, const FileCache::Source& source,
-                  bool is_synced) {
+                  mode_t allowed_mode, bool is_synced) {
   const FileDescriptor copy(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, GetAllowedMode(file) | S_IWUSR));
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, allowed_mode | S_IWUSR));
   if (!copy) ThrowSystemError("create " + path);
   Sha256Digest digest;
   XXH3_state_t checksum{};
@@ -122,14 +119,8 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
 
 }  // namespace
 
-FileMetadata ReadFileMetadata(const std::string& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
-  return {status.st_mode & ACCESSPERMS, GetFileVersion(status).modification_time};
-}
-
 mode_t GetStagedMode(const InputFile& file) {
-  return file.metadata.mode | S_IRUSR | S_IWUSR | (file.is_executable ? S_IXUSR : 0);
+  return file.metadata.GetPermissions() | S_IRUSR | S_IWUSR | (file.is_executable ? S_IXUSR : 0);
 }
 
 InputFile InputFileDescriber::DescribeFile(const std::string& source_path, std::string target) {
@@ -165,6 +156,13 @@ std::string FileCache::GetLinkedPath(const InputFile& file) const {
   return fmt::format("{}/{}.{:016x}", directory_, file.sha256, ComputeChecksum(AsBytes(file.target)));
 }
 
+// Members of releases up to 0.3.0 could modify their writable copies unnoticed, so those do not pass for
+// intact.
+mode_t FileCache::GetAllowedMode(const InputFile& file) const {
+  if (file.metadata.mode == 0) return 0444;
+  return (file.metadata.GetCopyPermissions(denied_mode_) & 0444) | S_IRUSR;
+}
+
 bool FileCache::HasFile(const InputFile& file) const {
   const std::optional<struct stat> status = ReadStatus(file, GetPath(file));
   return status && HasIntactTime(*status) && (status->st_mode & ACCESSPERMS & ~GetAllowedMode(file)) == 0;
@@ -177,7 +175,7 @@ std::string FileCache::StoreFile(const InputFile& file) const {
   if (HasFile(file)) return path;
   // `cp -r` of the directory keeps only the contents, and the result may be read-only.
   if (!HasContents(file, path)) fs::rename(WriteCopy(file, path, static_cast<bool>(lock)), path);
-  MarkIntact(file, path);
+  MarkIntact(path, GetAllowedMode(file));
   return path;
 }
 
@@ -224,7 +222,7 @@ void FileCache::StoreFiles(std::vector<const InputFile*> files) const {
   std::erase_if(files, [&](const InputFile* file) {
     return ReadFileVersion(GetPath(*file)) != verified_versions.at(file);
   });
-  for (const InputFile* file : files) MarkIntact(*file, GetPath(*file));
+  for (const InputFile* file : files) MarkIntact(GetPath(*file), GetAllowedMode(*file));
 }
 
 std::optional<uint64_t> FileCache::FindLinkedInode(const InputFile& file) const {
@@ -237,6 +235,29 @@ std::optional<uint64_t> FileCache::FindLinkedInode(const InputFile& file) const 
   return is_intact ? std::optional(status->st_ino) : std::nullopt;
 }
 
+void FileCache::DateMappedWrites(const InputFile& file, bool are_updates_marked) const {
+  const std::string path = GetLinkedPath(file);
+  const std::optional<struct stat> status = ReadStatus(file, path);
+  struct statfs file_system{};
+  if (!status || (are_updates_marked && (status->st_mode & kUpdateMarkMode) == 0) ||
+      statfs(path.c_str(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC)
+    return;
+  const auto known = linked_checksums_.find(file.sha256);
+  Sha256Digest digest;
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  ReadBlocks(path, 0, [&](ByteView block) {
+    XXH3_64bits_update(&state, block.data(), block.size());
+    if (known == linked_checksums_.end()) digest.AddBlock(block);
+  });
+  const uint64_t checksum = XXH3_64bits_digest(&state);
+  if (known != linked_checksums_.end() ? known->second == checksum : digest.FormatDigest() == file.sha256) {
+    linked_checksums_[file.sha256] = checksum;
+  } else {
+    utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+  }
+}
+
 std::string FileCache::StoreLinkedFile(const InputFile& file) const {
   std::string path = GetLinkedPath(file);
   if (FindLinkedInode(file)) return path;
@@ -245,7 +266,9 @@ std::string FileCache::StoreLinkedFile(const InputFile& file) const {
   InputFile source = file;
   if (HasFile(file)) source.source_path = GetPath(file);
   const std::string copy_path = WriteCopy(source, path, static_cast<bool>(lock));
-  fs::permissions(copy_path, static_cast<fs::perms>(GetStagedMode(file)));
+  fs::permissions(copy_path,
+                  static_cast<fs::perms>(GetStagedMode(file) &
+                                         (S_IRWXU | file.metadata.GetCopyPermissions(denied_mode_))));
   SetModificationTime(copy_path, GetLinkedTime(file));
   // Another host may have stored it meanwhile, and members may be using that copy.
   if (FindLinkedInode(file)) {
@@ -264,10 +287,11 @@ std::string FileCache::WriteCopy(const InputFile& file, const std::string& path,
   if (fs::file_size(file.source_path, error) == file.size && access(file.source_path.c_str(), R_OK) == 0) {
     std::string local_path = partial_path + ".local";
     unlink(local_path.c_str());
-    if (CompleteCopy(file, local_path, ReadSourcePath, is_synced)) return local_path;
+    if (CompleteCopy(file, local_path, ReadSourcePath, GetAllowedMode(file), is_synced)) return local_path;
   }
   for (int count = 0; count < 2 && remote_source_; ++count) {
-    if (CompleteCopy(file, partial_path, remote_source_, is_synced)) return partial_path;
+    if (CompleteCopy(file, partial_path, remote_source_, GetAllowedMode(file), is_synced))
+      return partial_path;
   }
   throw Error(ErrorCode::kSystem,
               fmt::format("no copy of {} has the contents that the run started with", file.target));

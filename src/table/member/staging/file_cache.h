@@ -6,7 +6,6 @@
 
 namespace metacomm {
 
-FileMetadata ReadFileMetadata(const std::string& path);
 // The permission bits of a member's copy, which it may always change.
 mode_t GetStagedMode(const InputFile& file);
 
@@ -31,6 +30,7 @@ class FileCache {
   // A file is read from its source_path. If that is missing or has other contents, `remote_source` is used.
   explicit FileCache(std::string directory, Source remote_source = {}, Announcer announce_files = {})
       : directory_(std::move(directory)),
+        denied_mode_(ReadDeniedMode(directory_)),
         remote_source_(std::move(remote_source)),
         announce_files_(std::move(announce_files)) {}
 
@@ -47,19 +47,27 @@ class FileCache {
   std::string StoreLinkedFile(const InputFile& file) const;
   // Returns the inode number of that copy, or nullopt if it is missing or was modified.
   std::optional<uint64_t> FindLinkedInode(const InputFile& file) const;
+  // tmpfs does not date a write through a mapping. There, this compares the contents of that copy, and dates
+  // it if they differ. With `are_updates_marked`, it does so only if the copy has kUpdateMarkMode.
+  void DateMappedWrites(const InputFile& file, bool are_updates_marked) const;
 
   const std::string& directory() const { return directory_; }
 
  private:
   std::string GetPath(const InputFile& file) const;
   std::string GetLinkedPath(const InputFile& file) const;
+  // The permission bits that a stored copy may have.
+  mode_t GetAllowedMode(const InputFile& file) const;
   // Returns the path of a new, verified copy that is to be renamed to `path`.
   std::string WriteCopy(const InputFile& file, const std::string& path, bool is_locked,
                         bool is_synced = true) const;
 
   std::string directory_;
+  uint32_t denied_mode_;
   Source remote_source_;
   Announcer announce_files_;
+  // By SHA-256: a faster checksum of the same contents, for DateMappedWrites.
+  mutable std::map<std::string, uint64_t> linked_checksums_;
 };
 
 }  // namespace metacomm

@@ -83,8 +83,11 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
   const FileVersion& version = output_matches_[target] = ReadFileVersion(path);
   const auto has_values = [&](const auto& output) {
-    return fnmatch(output.first.c_str(), target.c_str(), FNM_PATHNAME) == 0 &&
-           MayHaveValues(*output.second, AsText(MapFile(path)));
+    const auto& [pattern, declaration] = output;
+    const bool is_whole_file = declaration->kind == OutputKind::kFile;
+    return fnmatch(pattern.c_str(), target.c_str(), FNM_PATHNAME | (is_whole_file ? FNM_LEADING_DIR : 0)) ==
+               0 &&
+           (is_whole_file || MayHaveValues(*declaration, AsText(MapFile(path))));
   };
   if (version.size > 0 && (is_declared || std::ranges::any_of(value_outputs_, has_values)))
     old_output_checksums_[target] = ComputeChecksum(MapFile(path));
@@ -219,7 +222,10 @@ bool ScratchDirectory::ClaimTarget(const std::string& target) {
 }
 
 std::optional<std::string> ScratchDirectory::ClaimInputTarget(const std::string& target) {
-  if (IsReserved(target)) return std::nullopt;
+  return IsReserved(target) ? std::nullopt : ClaimFileTarget(target);
+}
+
+std::optional<std::string> ScratchDirectory::ClaimFileTarget(const std::string& target) {
   if (ClaimTarget(target)) return target;
   const auto output = linked_outputs_.find(target);
   return output != linked_outputs_.end() && ClaimTarget(output->second) ? std::optional(output->second)
@@ -233,7 +239,7 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
-  const std::optional<std::string> claimed_target = ClaimInputTarget(target);
+  const std::optional<std::string> claimed_target = ClaimFileTarget(target);
   if (!claimed_target) return;
   WriteNewFile(PrepareNewEntry(*claimed_target), contents, is_executable);
   own_files_.insert(*claimed_target);
@@ -341,9 +347,10 @@ std::vector<std::string> ScratchDirectory::ListSharedPaths() const {
   return paths;
 }
 
-std::vector<std::string> ScratchDirectory::ListModifiedFiles() const {
+std::vector<std::string> ScratchDirectory::ListModifiedFiles(bool is_observed) const {
   std::vector<std::string> targets;
   for (const auto& [file, cache, path, inode_number] : shared_inodes_) {
+    cache->DateMappedWrites(*file, is_observed);
     if (!inode_number || cache->FindLinkedInode(*file) != inode_number) targets.push_back(file->target);
   }
   return targets;

@@ -27,7 +27,7 @@ class ScratchDirectory {
   // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
   bool IsReserved(const std::string& target) const;
-  // The reserved `target` is one file with the member's values. Those that `declaration` finds in an old
+  // The reserved `target` has the member's values. Those that `declaration` finds in an old
   // version must not remain in it. `declaration` must outlive this object.
   void MarkValueOutput(const std::string& target, const OutputDeclaration* declaration) {
     value_outputs_.emplace_back(target, declaration);
@@ -39,7 +39,8 @@ class ScratchDirectory {
   bool NeedsOutputLinks() const;
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
-  // Like AddContents, for a file of a directory that may hold old outputs.
+  // Like AddContents, for a file of a directory. At the path of an output, it may be an input or an old
+  // version, so it is subject to ListUnchangedOutputs and ListExtendedOutputs.
   void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
   // Call after adding the member's own files, and before the files to which the links lead. A link is left
   // out if an earlier file is at or below its target, or an output that may have an old version. One that is
@@ -86,8 +87,8 @@ class ScratchDirectory {
   // not tell, they have grown and still begin with their old contents.
   std::vector<std::string> ListExtendedOutputs(const std::map<std::string, bool>& appends) const;
   // Returns the targets of the shared inodes that this or another member has modified. The attempt may then
-  // have read wrong data.
-  std::vector<std::string> ListModifiedFiles() const;
+  // have read wrong data. `is_observed` is whether the observer has seen all of its processes.
+  std::vector<std::string> ListModifiedFiles(bool is_observed) const;
 
  private:
   struct SharedInode {
@@ -103,7 +104,9 @@ class ScratchDirectory {
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileAt(const std::string& target) const;
   std::vector<std::string> ListOutputsAt(const std::string& target) const;
-  // Returns where to add the file for `target`, or nullopt if it is an old output or ClaimTarget fails.
+  // Returns where to add the file for `target`, or nullopt if ClaimTarget fails.
+  std::optional<std::string> ClaimFileTarget(const std::string& target);
+  // Also returns nullopt for an old output.
   std::optional<std::string> ClaimInputTarget(const std::string& target);
   // Returns the absolute path at which to create a file or a link for `target`.
   std::string PrepareNewEntry(const std::string& target);

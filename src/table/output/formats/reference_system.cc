@@ -367,6 +367,27 @@ std::string DescribeRotatedPole(const GridMapping& mapping) {
       format_angle("North pole grid longitude", "north_pole_grid_longitude"));
 }
 
+// Takes a name of UDUNITS, in the singular or the plural.
+std::optional<LinearUnit> ParseLinearUnit(std::string_view text) {
+  std::string name = ToLowerCase(TrimWhitespace(text));
+  std::ranges::replace(name, ' ', '_');
+  if (name.ends_with("feet")) name.replace(name.size() - 4, 4, "foot");
+  if (name.ends_with("ers") || name.ends_with("res")) name.pop_back();
+  if (name.ends_with("meter")) name.replace(name.size() - 2, 2, "re");
+  const std::map<std::string, uint16_t> codes = {{"", kMetre},
+                                                 {"m", kMetre},
+                                                 {"metre", kMetre},
+                                                 {"km", kKilometre},
+                                                 {"kilometre", kKilometre},
+                                                 {"ft", kFoot},
+                                                 {"foot", kFoot},
+                                                 {"international_foot", kFoot},
+                                                 {"us_survey_foot", kSurveyFoot},
+                                                 {"us-ft", kSurveyFoot},
+                                                 {"foot_us", kSurveyFoot}};
+  return codes.contains(name) ? FindLinearUnit(codes.at(name)) : std::nullopt;
+}
+
 std::string DescribeMappingParameters(const GridMapping& mapping) {
   const std::string name = mapping.read_text("grid_mapping_name");
   if (name == "latitude_longitude") return FormatGeographicSystem(ReadGeographicSystem(mapping));
@@ -388,12 +409,9 @@ std::string DescribeMappingParameters(const GridMapping& mapping) {
       .parallels = mapping.read_numbers("standard_parallel")};
   if (method->geotiff_code == kPolarStereographic && !values.parallels.empty())
     values.latitude = values.parallels.front();
-  const std::map<std::string, uint16_t> unit_codes = {
-      {"km", kKilometre}, {"ft", kFoot}, {"foot", kFoot}, {"feet", kFoot}, {"US_survey_foot", kSurveyFoot}};
-  const uint16_t unit_code =
-      unit_codes.contains(mapping.axis_units) ? unit_codes.at(mapping.axis_units) : kMetre;
-  return FormatProjectedSystem(ReadGeographicSystem(mapping), *method, values,
-                               FindLinearUnit(unit_code).value());
+  // A map without a reference system is better than one in the wrong position.
+  const std::optional<LinearUnit> unit = ParseLinearUnit(mapping.axis_units);
+  return unit ? FormatProjectedSystem(ReadGeographicSystem(mapping), *method, values, *unit) : "";
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ struct OverflowLine {
   size_t line_number = 0;
   LineForm form;
   bool has_word = false;
+  bool precedes_rows = false;
 };
 
 // The forms of the rows that start with a value.
@@ -45,10 +46,13 @@ class RowForms {
     const LineForm form = GetLineForm(reader);
     has_second_word_[form.cell_count] |= form.has_second_word;
     sizes_.insert(form.size);
+    max_first_cell_size_ = std::max(max_first_cell_size_, reader.cells()[0].size());
   }
 
   bool MayBeRow(const OverflowLine& line, const OutputDeclaration& declaration,
                 const TextLayout& layout) const {
+    // Above the first row, two "#" are a usual mark of a comment. An overflow would fill its field.
+    if (line.precedes_rows && line.marks.size() == 2 && (empty() || max_first_cell_size_ > 2)) return false;
     const auto row = has_second_word_.find(line.form.cell_count);
     if (row != has_second_word_.end() && (row->second || !line.form.has_second_word)) return true;
     if (line.has_word) return false;
@@ -65,11 +69,11 @@ class RowForms {
  private:
   std::map<size_t, bool> has_second_word_;  // By cell count: whether any such row has that.
   std::set<size_t> sizes_;
-  size_t last_line_number_ = 0;
+  size_t last_line_number_ = 0, max_first_cell_size_ = 0;
 };
 
 std::optional<OverflowLine> ParseOverflowLine(const RecordReader& reader, const TextLayout& layout,
-                                              size_t min_mark_count) {
+                                              bool precedes_rows) {
   const std::span<const std::string_view> cells = reader.cells();
   const std::string_view line = TrimWhitespace(reader.line());
   const std::string_view marks = line.substr(0, line.find_first_not_of('#'));
@@ -77,8 +81,8 @@ std::optional<OverflowLine> ParseOverflowLine(const RecordReader& reader, const 
   const bool saves_word = layout.column_index
                               ? *layout.column_index < cells.size() && IsWordCell(cells[*layout.column_index])
                               : has_word;
-  if (marks.size() < min_mark_count || IsWordCell(cells[0]) || saves_word) return std::nullopt;
-  return OverflowLine{marks, reader.line_number(), GetLineForm(reader), has_word};
+  if (marks.size() < 2 || IsWordCell(cells[0]) || saves_word) return std::nullopt;
+  return OverflowLine{marks, reader.line_number(), GetLineForm(reader), has_word, precedes_rows};
 }
 
 }  // namespace
@@ -95,8 +99,7 @@ void CheckOverflowRows(const OutputDeclaration& declaration, const TextLayout& l
       if (reader.line_number() > layout.header_line) rows.AddRow(reader);
       continue;
     }
-    // Above the first row, two "#" are a usual mark of a comment.
-    const std::optional<OverflowLine> line = ParseOverflowLine(reader, layout, rows.empty() ? 3 : 2);
+    const std::optional<OverflowLine> line = ParseOverflowLine(reader, layout, rows.empty());
     if (!line) continue;
     const bool closes_frame = rows.empty() && !lines.empty() && lines.back().marks == line->marks &&
                               lines.back().line_number + 1 < line->line_number &&

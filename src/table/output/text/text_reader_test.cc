@@ -291,7 +291,8 @@ TEST(TextReaderTest, AlignmentMustHoldInEveryRow) {
 }
 
 TEST(TextReaderTest, RefusesLineThatMayStartWithAnOverflow) {
-  ExpectValues({{",column=2", "##,7154500\n1,1.5\n", "1.5"},
+  ExpectValues({{",column=2", "##,7154500\n100,1.5\n", "1.5"},
+                {",column=2,comment=##", "##,7154500\n1,1.5\n", "1.5"},
                 {",column=2,comment=###", "1 1.5\n### 2020\n####\n2 2.5\n", "1.5 2.5"},
                 {",column=Q", "V,Q\n1,1.5\n###,notes\n#,7\n", "1.5"},
                 {",column=2,skip=1", "###,7154500\n1,1.5\n", "1.5"},
@@ -299,6 +300,7 @@ TEST(TextReaderTest, RefusesLineThatMayStartWithAnOverflow) {
   ExpectProblems({{",column=Q", "V;Q\n1;1,5\n####;90,5\n", "'####' on line 3"},
                   {",column=Q", "V\tQ\n1\t1.5\n####\t90.5\n", "'####' on line 3"},
                   {",column=Q", "   V ,    Q\n   1 ,  1.5\n#### , 90.5\n", "on line 3, which may be a value"},
+                  {",column=2", "##,7154500\n1,1.5\n", "'##' on line 1"},
                   {",column=Q", "V,Q\n99,1.5\n##,90.5\n", "'##' on line 3"},
                   {",column=2,ragged=yes", "###,7154500\n1,1.5\n", "omit it with skip"}});
 }
