@@ -74,7 +74,7 @@ void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
   int offset = kMemoryOffset + selector * kMemorySize;
   for (const uint64_t value : {memory.token, memory.promised_epoch, memory.synced_epoch,
                                memory.synced_position, static_cast<uint64_t>(memory.is_voter), memory.run_id,
-                               uint64_t{memory.voter_mask}, static_cast<uint64_t>(memory.is_disk_full)}) {
+                               uint64_t{memory.voter_mask}, static_cast<uint64_t>(memory.is_disk_full), memory.takeover_count}) {
     StoreNumber(offset, value);
     offset += 8;
   }
@@ -90,7 +90,7 @@ HolderMemory ProcessRecord::GetHolderMemory() const {
           LoadNumber(offset + 32) != 0,
           LoadNumber(offset + 40),
           static_cast<uint32_t>(LoadNumber(offset + 48)),
-          LoadNumber(offset + 56) != 0};
+          LoadNumber(offset + 56) != 0, LoadNumber(offset + 64)};
 }
 
 void ProcessRecord::SetHostDeadline(std::optional<TimePoint> deadline) {

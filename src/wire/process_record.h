@@ -36,6 +36,7 @@ struct HolderMemory {
   uint64_t run_id = 0;
   uint32_t voter_mask = 0;  // Bit I is set if its log names holder I as a voter.
   bool is_disk_full = false;
+  uint64_t takeover_count = 0;  // As in its LogState.
 };
 
 class ProcessRecord {
@@ -123,7 +124,7 @@ class ProcessRecord {
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
   static constexpr Duration kSyncDurationUnit = 100ms;
-  static constexpr int kMemorySize = 64;
+  static constexpr int kMemorySize = 72;
   static constexpr int kMaxPipeCount = 256;
   enum Offset {
     kModeOffset,

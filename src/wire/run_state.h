@@ -9,6 +9,14 @@ namespace metacomm {
 // last contact in microseconds.
 using LostSites = std::map<std::string, uint64_t>;
 
+// It has no effect where a master with a higher takeover count is known.
+struct LaunchEnd {
+  uint64_t launch_id = 0;       // 0 if none has ended.
+  uint64_t takeover_count = 0;  // Of the log that has ended.
+  auto operator<=>(const LaunchEnd&) const = default;
+  METACOMM_FIELDS(launch_id, takeover_count)
+};
+
 // FrameType::kRunState: what a gateway knows of the run. It tells an agent that connects, and all at a
 // change.
 struct RunState {
@@ -17,15 +25,16 @@ struct RunState {
   bool is_aborted = false;
   LostSites lost_sites;
   bool has_remote_client = false;  // A rank or agent on another host is connected to it.
-  uint64_t ended_launch_id = 0;    // The latest launch whose end an agent of any site has announced.
+  LaunchEnd launch_end;  // The latest that an agent of any site has announced.
+  uint64_t takeover_count = 0;  // Of the latest master.
   bool operator==(const RunState&) const = default;
-  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client, ended_launch_id)
+  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client, launch_end, takeover_count)
 };
 
 // FrameType::kSiteSurvey, from an agent that has no supervisor, or whose launch has ended.
 struct SiteSurveyRequest {
-  uint64_t ended_launch_id = 0;
-  METACOMM_FIELDS(ended_launch_id)
+  LaunchEnd launch_end;
+  METACOMM_FIELDS(launch_end)
 };
 
 // What a site's dispatcher knows of the need for more workers.

@@ -138,6 +138,7 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
   DeployToSites(options.config, options.program);
   options.prepare =
       [study, resume = StudyResumeOptions{may_append, options.accepts_changes}](const Path& directory) {
+        RefuseForeignSummaries(*study, directory);
         InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
         StoreInputFiles(MergeStageFiles(*study), directory);
         StoreRankProgram(MakeStudyProgram(*study), directory);

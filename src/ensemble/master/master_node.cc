@@ -80,9 +80,11 @@ void MasterNode::HandleInputs(const InputRequest& request, std::vector<InputBloc
 }
 
 void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check) {
+  if (check.takeover_count > log_.state().takeover_count)
+    throw Error(ErrorCode::kFenced, "another site has taken over the job with `metacomm takeover`");
   ThrowIfSuperseded(check.latest_epoch, log_.epoch());
   CheckCommitPoint(gateway_index, check.commit_point);
-  environment_.Send(gateway_index, MasterEpoch{log_.epoch()});
+  environment_.Send(gateway_index, MasterEpoch{log_.epoch(), log_.state().takeover_count});
   gateways_.at(gateway_index).is_admitted = true;
 }
 

@@ -506,7 +506,8 @@ struct BacklogUpdate {
 struct MasterCheck {
   uint64_t latest_epoch = 0;  // A master of an earlier epoch stops.
   CommitPoint commit_point;   // So does one whose log lacks this.
-  METACOMM_FIELDS(latest_epoch, commit_point)
+  uint64_t takeover_count = 0;  // So does one whose log has a lower one.
+  METACOMM_FIELDS(latest_epoch, commit_point, takeover_count)
 };
 
 // The master has acknowledged results up to this point through another gateway of its site.
@@ -518,7 +519,8 @@ struct CommitNotice {
 // The answer of a master that has passed a MasterCheck. The gateway ignores it until then.
 struct MasterEpoch {
   uint64_t epoch = 0;
-  METACOMM_FIELDS(epoch)
+  uint64_t takeover_count = 0;
+  METACOMM_FIELDS(epoch, takeover_count)
 };
 
 // From the master to its site's gateways.

@@ -35,17 +35,20 @@ void CheckDescriptorLimit(const ProcessContext& context) {
           site.name, needed_count, site.worker_count, context.host, limit.rlim_cur));
 }
 
-// Returns after a termination signal, or once `master_location` has another site than
-// context.job.master_site.
-void RunGatewayServices(const ProcessContext& context, const FileDescriptor& termination_signal,
+// Returns false after a termination signal, and true once `master_location` needs other services.
+bool RunGatewayServices(const ProcessContext& context, const FileDescriptor& termination_signal,
                         MasterLocation& master_location) {
   EventLoop loop;
   loop.Watch(termination_signal.get(), EPOLLIN, [&loop](uint32_t) { loop.Stop(); });
   RouterThread router_thread(loop, context);
   Router& router = router_thread.router();
-  MasterSiteTracker master_site_tracker(context, router, master_location, [&loop] { loop.Stop(); });
+  bool has_master_moved = false;
+  MasterSiteTracker master_site_tracker(context, router, master_location, [&] {
+    has_master_moved = true;
+    loop.Stop();
+  });
   HolderRelayServer holder_relay(loop, context, router);
-  RankServer rank_server(loop, context, router);
+  RankServer rank_server(loop, context, router, master_location.takeover_count);
   CheckpointServer checkpoint_server(context, GetPosixFileSystem());
   const EnsembleService ensemble_service(
       loop, context, router, rank_server,
@@ -69,6 +72,7 @@ void RunGatewayServices(const ProcessContext& context, const FileDescriptor& ter
                             rank_server.AddConnection(std::move(connection));
                           });
   loop.Run();
+  return has_master_moved;
 }
 
 }  // namespace
@@ -81,12 +85,12 @@ int RunGateway(const ProcessContext& initial_context) {
   const FileDescriptor termination_signal = OpenTerminationSignal();
   ProcessContext context = initial_context;
   MasterLocation master_location{.site = context.job.master_site};
-  while (true) {
-    RunGatewayServices(context, termination_signal, master_location);
-    if (std::exchange(context.job.master_site, master_location.site) == master_location.site) return 0;
-    LogMessage("the master has moved to site " + context.job.sites[master_location.site].name);
+  while (RunGatewayServices(context, termination_signal, master_location)) {
+    if (std::exchange(context.job.master_site, master_location.site) != master_location.site)
+      LogMessage("the master has moved to site " + context.job.sites[master_location.site].name);
     ++context.incarnation;
   }
+  return 0;
 }
 
 }  // namespace metacomm

@@ -31,18 +31,19 @@ struct MembershipMessage {
   // As in RankRestarter::Actions.
   std::vector<ProcessId> orphans;
   std::optional<SiteCapacity> capacity;
-  uint64_t ended_launch_id = 0;
-  METACOMM_FIELDS(liveness, exits, membership, orphans, capacity, ended_launch_id)
+  LaunchEnd launch_end;
+  METACOMM_FIELDS(liveness, exits, membership, orphans, capacity, launch_end)
 };
 
 }  // namespace
 
 class RankServer::Implementation {
  public:
-  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router)
+  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router, uint64_t takeover_count)
       : scheduler_(scheduler),
         job_(context.job),
         launch_id_(context.launch_id),
+        takeover_count_(takeover_count),
         host_(context.host),
         router_(router),
         packet_compression_(scheduler, job_, router, [this](const Packet& packet) { DeliverInSite(packet); }),
@@ -64,7 +65,7 @@ class RankServer::Implementation {
       SendToGateway(peer,
                     {.liveness = peer.site == own_id_.site ? detector_.GetFullReport() : LivenessReport(),
                      .membership = membership_,
-                     .ended_launch_id = ended_launch_id_});
+                     .launch_end = launch_end_});
     };
     handlers.on_message = [this](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
       if (traffic_class == TrafficClass::kControl)
@@ -83,7 +84,8 @@ class RankServer::Implementation {
     state.has_remote_client = std::ranges::any_of(direct_clients_, [this](const auto& entry) {
       return entry.second->connection->GetPeer().host != host_;
     });
-    state.ended_launch_id = ended_launch_id_;
+    state.launch_end = launch_end_;
+    state.takeover_count = takeover_count_;
     if (std::exchange(run_state_, state) == state) return;
     for (const auto& [id, client] : clients_) {
       if (client.connection->GetPeer().role == ClientRole::kAgent)
@@ -274,8 +276,8 @@ class RankServer::Implementation {
     } else if (type == FrameType::kAgentRanks && identity.role == ClientRole::kAgent && restarter_) {
       restarter_->SetAgent(id, Deserialize<AgentRanks>(frame));
     } else if (type == FrameType::kSiteSurvey && identity.role == ClientRole::kAgent) {
-      RecordLaunchEnd(Deserialize<SiteSurveyRequest>(frame).ended_launch_id);
-      if (ended_launch_id_ == 0)
+      RecordLaunchEnd(Deserialize<SiteSurveyRequest>(frame).launch_end);
+      if (launch_end_.launch_id == 0)
         Send(id, FrameType::kSiteSurvey, Serialize(SurveySite(identity.launch_id)), {});
     } else if (type == FrameType::kExitNotice && identity.role == ClientRole::kAgent) {
       const auto notice = Deserialize<ExitNotice>(frame);
@@ -298,10 +300,13 @@ class RankServer::Implementation {
   }
 
   // It reaches the sites to which no supervisor has access.
-  void RecordLaunchEnd(uint64_t launch_id) {
-    if (launch_id == 0 || launch_id != launch_id_ || std::exchange(ended_launch_id_, launch_id) != 0) return;
+  void RecordLaunchEnd(const LaunchEnd& end) {
+    if (end.launch_id == 0 || end.launch_id != launch_id_ || end.takeover_count < takeover_count_ ||
+        launch_end_.launch_id != 0)
+      return;
+    launch_end_ = end;
     for (const auto* peers : {&site_peers_, &remote_peers_}) {
-      for (const GatewayId peer : *peers) SendToGateway(peer, {.ended_launch_id = launch_id});
+      for (const GatewayId peer : *peers) SendToGateway(peer, {.launch_end = end});
     }
     SetRunState(run_state_);
   }
@@ -340,7 +345,7 @@ class RankServer::Implementation {
 
   void SendToGateway(GatewayId peer, const MembershipMessage& message) {
     if (message.liveness.empty() && message.exits.empty() && message.membership.empty() &&
-        message.orphans.empty() && !message.capacity && message.ended_launch_id == 0) {
+        message.orphans.empty() && !message.capacity && message.launch_end.launch_id == 0) {
       return;
     }
     router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(message));
@@ -352,7 +357,7 @@ class RankServer::Implementation {
       for (const ExitNotice& notice : message.exits) HandleExit(notice);
     }
     UpdateMembership(message.membership);
-    RecordLaunchEnd(message.ended_launch_id);
+    RecordLaunchEnd(message.launch_end);
     for (const ProcessId& orphan : message.orphans) {
       if (IsReissued(orphan.rank)) restarter_->HandleOrphan(orphan, peer.site, clock_.GetTime());
     }
@@ -549,6 +554,7 @@ class RankServer::Implementation {
   EventScheduler& scheduler_;
   const JobDescription job_;
   const uint64_t launch_id_;
+  const uint64_t takeover_count_;
   const std::string host_;
   const uint32_t world_size_ = job_.GetWorldSize();
   Router& router_;
@@ -570,13 +576,13 @@ class RankServer::Implementation {
   Membership membership_;
   Membership unannounced_;
   RunState run_state_;
-  uint64_t ended_launch_id_ = 0;
+  LaunchEnd launch_end_;
   Timer tick_timer_;
   Timer announcement_timer_;
 };
 
-RankServer::RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router)
-    : implementation_(std::make_unique<Implementation>(scheduler, context, router)) {}
+RankServer::RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router, uint64_t takeover_count)
+    : implementation_(std::make_unique<Implementation>(scheduler, context, router, takeover_count)) {}
 
 RankServer::~RankServer() = default;
 

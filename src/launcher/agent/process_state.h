@@ -76,8 +76,9 @@ struct Directive {
   StopStage stop_stage = StopStage::kRunning;
   // Set with the stop stage, unless only this host stops, and the job may go on with another master.
   std::optional<JobOutcome> outcome;
+  uint64_t takeover_count = 0;  // Of the supervisor's log. The outcome of a given-up log stops no host.
   bool operator==(const Directive&) const = default;
-  METACOMM_FIELDS(mode, stop_stage, outcome)
+  METACOMM_FIELDS(mode, stop_stage, outcome, takeover_count)
 };
 
 }  // namespace metacomm

@@ -45,9 +45,11 @@ void SiteAutonomy::AdvanceTime() {
   silent_time_ += kSupervisorHeartbeatInterval;
   const SiteMonitor* monitor = agent_.site_monitor();
   if (monitor == nullptr) return;
-  if (has_launch_ended_ || monitor->ended_launch_id() == session_ ||
-      (starter_ && starter_->has_launch_ended()))
-    return EndLaunch();
+  if (has_launch_ended_) return EndLaunch(ended_takeover_count_);
+  if (const LaunchEnd& end = monitor->launch_end();
+      end.launch_id == session_ && !monitor->IsGivenUp(end.takeover_count))
+    return EndLaunch(end.takeover_count);
+  if (starter_ && starter_->has_launch_ended()) return EndLaunch(monitor->takeover_count());
   if (!IsSupervisorSilent() || monitor->GetFinalState() || agent_.is_stopping()) return;
   if (starter_ || has_allocations_)
     agent_.SendToGateways(FrameType::kSiteSurvey, Serialize(SiteSurveyRequest()));
@@ -65,9 +67,10 @@ void SiteAutonomy::HandleSurvey(const SiteSurvey& survey) {
   agent_.SetDemand(demand_);
 }
 
-void SiteAutonomy::EndLaunch() {
+void SiteAutonomy::EndLaunch(uint64_t takeover_count) {
   if (!agent_.is_ensemble()) return;
-  agent_.SendToGateways(FrameType::kSiteSurvey, Serialize(SiteSurveyRequest{session_}));
+  ended_takeover_count_ = takeover_count;
+  agent_.SendToGateways(FrameType::kSiteSurvey, Serialize(SiteSurveyRequest{{session_, takeover_count}}));
   if (!std::exchange(has_launch_ended_, true) && has_record_)
     WriteLaunchRecord(directory_, name_, {session_, true});
 }

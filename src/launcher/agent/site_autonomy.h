@@ -19,7 +19,7 @@ class SiteAutonomy {
   // Call every kSupervisorHeartbeatInterval.
   void AdvanceTime();
   // Records the end on disk, and tells the gateways, which tell every site.
-  void EndLaunch();
+  void EndLaunch(uint64_t takeover_count = 0);
   void HandleChildExit(pid_t pid, ExitCode exit);
 
   bool IsSupervisorSilent() const;
@@ -38,6 +38,7 @@ class SiteAutonomy {
   SiteDemand demand_;       // Its exclusions outlast the supervisor.
   Duration silent_time_{};  // It counts calls of AdvanceTime, and so no pause of this process.
   bool has_launch_ended_ = false;
+  uint64_t ended_takeover_count_ = 0;
 };
 
 }  // namespace metacomm

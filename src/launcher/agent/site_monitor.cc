@@ -36,7 +36,12 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::s
 
 void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
   gateways_.at(gateway_index).state = state;
-  ended_launch_id_ = std::max(ended_launch_id_, state.ended_launch_id);
+  launch_end_ = std::max(launch_end_, state.launch_end);
+  if (state.takeover_count > takeover_count_) {
+    takeover_count_ = state.takeover_count;
+    final_state_.reset();
+  }
+  if (state.takeover_count < takeover_count_) return;
   if (!state.has_ended || final_state_) return;
   final_state_ = state;
   end_time_ = clock_.GetTime();

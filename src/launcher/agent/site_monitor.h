@@ -36,7 +36,10 @@ class SiteMonitor {
   // Since a gateway has last had the master.
   Duration GetMasterSilence() const { return clock_.GetTime() - master_time_; }
   // As in RunState.
-  uint64_t ended_launch_id() const { return ended_launch_id_; }
+  const LaunchEnd& launch_end() const { return launch_end_; }
+  // Whether `metacomm takeover` has given up the logs with `takeover_count`.
+  bool IsGivenUp(uint64_t takeover_count) const { return takeover_count < takeover_count_; }
+  uint64_t takeover_count() const { return takeover_count_; }
   // Says why this host should assume that it has missed the end of the run. `is_refused` tells whether the
   // master's site refuses connections.
   std::optional<std::string> DescribeLossOfRun(bool is_refused = false) const;
@@ -56,7 +59,8 @@ class SiteMonitor {
   TimePoint master_time_;
   TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
   bool is_isolated_ = false;
-  uint64_t ended_launch_id_ = 0;
+  LaunchEnd launch_end_;
+  uint64_t takeover_count_ = 0;
   std::optional<RunState> final_state_;
   TimePoint end_time_;
 };

@@ -218,6 +218,7 @@ class Supervisor {
 
   Directive GetDirective(TimePoint now) {
     Directive directive = monitor_.UpdateDirective(now);
+    directive.takeover_count = role_.takeover_count();
     if (role_.IsStandby() && !has_lost_directory_) directive.outcome.reset();
     if (directive.outcome && !termination_time_) {
       const bool has_detached_site = std::ranges::any_of(links_, [&](const AgentLink& link) {

@@ -19,6 +19,7 @@ class SupervisorRole {
   void RefreshState(TimePoint now, bool is_forced);
 
   HolderIndex holder_index() const { return state_.index; }
+  uint64_t takeover_count() const { return state_.takeover_count; }
   bool IsOrigin() const { return state_.index == kOriginHolder; }
   bool IsStandby() const { return state_.IsStandby(); }
   bool IsOwnAgent(const AgentPlan& agent) const { return agent.name == state_.agent_name; }

@@ -36,9 +36,10 @@ struct HolderState {
   std::vector<HolderIndex> reachable_holders;
   std::optional<JobOutcome> outcome;  // Of the whole run.
   bool has_seen_master = false;       // In this launch.
+  uint64_t takeover_count = 0;        // Of its log.
   bool operator==(const HolderState&) const = default;
   METACOMM_FIELDS(session, index, agent_name, master_index, has_live_master, reachable_holders, outcome,
-                  has_seen_master)
+                  has_seen_master, takeover_count)
 
   bool IsReachable(HolderIndex holder) const { return std::ranges::count(reachable_holders, holder) != 0; }
   bool IsReplica() const { return index != kOriginHolder; }

@@ -65,7 +65,7 @@ void Leadership::HandleReport(const HolderReport& report) {
   is_discovered_[report.index] = true;
   if (!IsSameSession(report) && report.session > own_.session && !outcome_) {
     AcceptNotice({{kExitInterrupted, "a later `metacomm run` of this job has taken over host " + own_.host},
-                  UINT64_MAX});
+                  UINT64_MAX, 0, 0, UINT64_MAX});
   }
   if (report.index == own_.index || !IsSameSession(report)) return;
   const auto known = peers_.find(report.index);
@@ -73,21 +73,41 @@ void Leadership::HandleReport(const HolderReport& report) {
   peers_[report.index] = {report, clock_.GetTime()};
   own_.start_duration = std::max(own_.start_duration, report.start_duration);
   own_.needs_origin_site |= report.needs_origin_site;
-  if (report.last_master_epoch > own_.last_master_epoch) {
-    own_.last_master_epoch = report.last_master_epoch;
-    own_.last_master_index = report.last_master_index;
-  }
+  UpdateLastMaster(report.last_master_takeover_count, report.last_master_epoch, report.last_master_index);
+  if (own_.notice && own_.phase != HolderPhase::kStopping && IsGivenUp(own_.notice->takeover_count))
+    DiscardNotice();
   // A new origin resumes the run whose end a manually started replica still reports.
   const bool is_of_earlier_launch = own_.index == kOriginHolder && own_.session == 0 &&
                                     !own_.has_seen_master && report.phase != HolderPhase::kStopping;
-  if (report.notice && !own_.notice && !is_of_earlier_launch) AcceptNotice(*report.notice);
+  if (report.notice && !own_.notice && !is_of_earlier_launch && !IsGivenUp(report.notice->takeover_count))
+    AcceptNotice(*report.notice);
+}
+
+bool Leadership::IsGivenUp(uint64_t takeover_count) const {
+  return takeover_count < own_.last_master_takeover_count ||
+         std::ranges::any_of(GetHolders(),
+                             [&](const auto& entry) { return takeover_count < entry.second->takeover_count; });
+}
+
+void Leadership::UpdateLastMaster(uint64_t takeover_count, uint64_t epoch, HolderIndex index) {
+  if (std::pair(takeover_count, epoch) <= std::pair(own_.last_master_takeover_count, own_.last_master_epoch))
+    return;
+  own_.last_master_takeover_count = takeover_count;
+  own_.last_master_epoch = epoch;
+  own_.last_master_index = index;
+}
+
+void Leadership::DiscardNotice() {
+  own_.notice.reset();
+  own_.lacks_results = false;
+  outcome_.reset();
 }
 
 void Leadership::AcceptNotice(const OutcomeNotice& notice) {
   own_.notice = notice;
   outcome_ = notice.outcome;
   own_.lacks_results = own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
-                       own_.GetLogEnd() < std::pair(notice.synced_epoch, notice.synced_position);
+                       own_.GetLogEnd() < LogEnd(notice.takeover_count, notice.synced_epoch, notice.synced_position);
   if (own_.lacks_results) outcome_ = {kExitInterrupted, kMissingResultsMessage};
 }
 
@@ -109,9 +129,11 @@ void Leadership::SetProcessState(const HolderMemory& memory, uint8_t commit_coun
     master_time_ = clock_.GetTime();
   promised_epoch_ = memory.promised_epoch;
   own_.epoch = std::max(promised_epoch_, elected_epoch_);
-  if (std::pair(memory.synced_epoch, memory.synced_position) < own_.GetLogEnd()) current_time_.reset();
+  const LogEnd previous_end = own_.GetLogEnd();
+  if (memory.token != 0) own_.takeover_count = memory.takeover_count;
   own_.synced_epoch = memory.synced_epoch;
   own_.synced_position = memory.synced_position;
+  if (own_.GetLogEnd() < previous_end) current_time_.reset();
   own_.voter_mask = memory.voter_mask;
   own_.is_voter = memory.is_voter;
   own_.is_disk_full = memory.is_disk_full;
@@ -123,8 +145,9 @@ void Leadership::SetCommittedEnd(const RunEnd& end) {
   // Without a session, only a master that this agent has heard can have ended this launch.
   const bool is_of_this_launch = own_.session != 0 ? end.session == own_.session : served_epoch_ != 0;
   if (!is_of_this_launch || end.epoch < served_epoch_ || end.epoch <= void_end_epoch_ || outcome_) return;
+  if (IsGivenUp(own_.takeover_count)) return;
   // The end is committed in an epoch of its own, which has no results.
-  own_.notice = {{end.exit_status, end.message}, end.epoch, end.epoch};
+  own_.notice = {{end.exit_status, end.message}, end.epoch, end.epoch, 0, own_.takeover_count};
   outcome_ = own_.notice->outcome;
 }
 
@@ -170,7 +193,7 @@ void Leadership::AnnounceStop(const std::optional<JobOutcome>& outcome) {
       (outcome->exit_status <= kExitFailure && !is_master_ && own_.has_seen_master)) {
     outcome_ = own_.index == kOriginHolder ? JobOutcome{kExitInterrupted, kMissingResultsMessage} : *outcome;
   } else {
-    AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position});
+    AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position, own_.takeover_count});
   }
 }
 
@@ -184,16 +207,16 @@ bool Leadership::IsLiveMaster(const HolderReport& holder) const {
   const auto has_later_promise = [&](const auto& entry) {
     return entry.second->phase == HolderPhase::kFollowing && entry.second->epoch > holder.epoch;
   };
-  // A starting master raises its epoch above those of the followers.
+  // A starting master raises its epoch above those of the followers, and adopts the log of a takeover.
   return holder.IsMaster() && holder.idle_time < timeout_ &&
          (holder.phase == HolderPhase::kStartingMaster ||
-          std::ranges::none_of(GetHolders(), has_later_promise));
+          (!IsGivenUp(holder.takeover_count) && std::ranges::none_of(GetHolders(), has_later_promise)));
 }
 
 const HolderReport* Leadership::FindMaster() const {
   const auto get_rank = [this](const HolderReport& holder) {
     const bool is_live = IsLiveMaster(holder);
-    return std::tuple(is_live, is_live && holder.phase == HolderPhase::kServingMaster, holder.epoch);
+    return std::tuple(is_live, is_live && holder.phase == HolderPhase::kServingMaster, holder.takeover_count, holder.epoch);
   };
   const HolderReport* master = nullptr;
   for (const auto& [index, holder] : GetHolders()) {
@@ -264,10 +287,7 @@ void Leadership::FollowMasters() {
     if (holder->IsMaster()) master_time_ = std::max(master_time_, heard_time - holder->idle_time);
     if (holder->phase != HolderPhase::kServingMaster) continue;
     serving_time_ = std::max(serving_time_, heard_time - holder->idle_time);
-    if (holder->epoch > own_.last_master_epoch) {
-      own_.last_master_epoch = holder->epoch;
-      own_.last_master_index = index;
-    }
+    UpdateLastMaster(holder->takeover_count, holder->epoch, index);
   }
   const HolderReport* master = FindMaster();
   if (master == nullptr) return;
@@ -276,8 +296,7 @@ void Leadership::FollowMasters() {
   if (!IsLiveMaster(*master)) return;
   if (own_.notice && master->epoch > own_.notice->epoch) {
     void_end_epoch_ = own_.notice->epoch;
-    own_.notice.reset();
-    outcome_.reset();
+    DiscardNotice();
     own_.has_seen_master = has_launch_ = false;
   }
   if (master->phase != HolderPhase::kServingMaster) return;

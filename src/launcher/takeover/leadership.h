@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <tuple>
 
 #include "launcher/config/job_outcome.h"
 #include "liveness/running_clock.h"
@@ -20,12 +21,17 @@ enum class HolderPhase : uint8_t {
   kStopping,
 };
 
+// The takeover count, the epoch and the position. A given-up site goes on with epochs of its own, so epochs
+// are ordered only within one takeover count.
+using LogEnd = std::tuple<uint64_t, uint64_t, uint64_t>;
+
 // Ends the run on every holder, each of which passes it on.
 struct OutcomeNotice {
   JobOutcome outcome;
   uint64_t epoch = 0;                              // A master of a later one makes it void.
   uint64_t synced_epoch = 0, synced_position = 0;  // A log that ends before this lacks results.
-  METACOMM_FIELDS(outcome, epoch, synced_epoch, synced_position)
+  uint64_t takeover_count = 0;                     // A log with a higher one makes it void.
+  METACOMM_FIELDS(outcome, epoch, synced_epoch, synced_position, takeover_count)
 };
 
 // What the agent of each holder tells the others, several times a second.
@@ -64,17 +70,19 @@ struct HolderReport {
   bool needs_origin_site = false;        // The job's master cannot run at another one.
   Duration sync_duration{};              // See ProcessRecord.
   std::optional<HolderIndex> successor;  // It has just given up the master, for this holder.
+  uint64_t takeover_count = 0;           // Of its log.
+  uint64_t last_master_takeover_count = 0;
   METACOMM_FIELDS(index, start_time, session, host, origin_location, phase, epoch, synced_epoch,
                   synced_position, voter_mask, is_voter, is_disk_full, is_current, file_digests,
                   appended_table_digest, ineligibility, idle_time, start_duration, failed_start_count,
                   was_refused, has_seen_master, has_timed_out, latest_origin_start_time, has_launcher, notice,
                   lacks_results, last_master_epoch, last_master_index, has_site_timed_out, needs_origin_site,
-                  sync_duration, successor)
+                  sync_duration, successor, takeover_count, last_master_takeover_count)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;
   }
-  std::pair<uint64_t, uint64_t> GetLogEnd() const { return {synced_epoch, synced_position}; }
+  LogEnd GetLogEnd() const { return {takeover_count, synced_epoch, synced_position}; }
 };
 
 enum class MasterExit : uint8_t {
@@ -143,7 +151,7 @@ class Leadership {
   bool was_elected() const { return was_elected_; }
   // The master that every other one gives way to, this holder's included; otherwise null.
   const HolderReport* FindMaster() const;
-  // Whether `holder` has a master that commits, or still has time to start, and that no follower refuses.
+  // Whether `holder` has a master that commits, or still has time to start, and that no follower refuses and no takeover has given up.
   bool IsLiveMaster(const HolderReport& holder) const;
   // This holder and those that it hears, by index.
   std::map<HolderIndex, const HolderReport*> GetHolders() const;
@@ -161,6 +169,10 @@ class Leadership {
   };
 
   void AcceptNotice(const OutcomeNotice& notice);
+  void DiscardNotice();
+  // Whether `metacomm takeover` has given up the logs with `takeover_count`, as far as this holder has heard.
+  bool IsGivenUp(uint64_t takeover_count) const;
+  void UpdateLastMaster(uint64_t takeover_count, uint64_t epoch, HolderIndex index);
   // Whether it hears no holder of the origin's site, whose files are the reference for a refusal.
   bool AwaitsOriginSite() const;
   // Whether the master of another holder might succeed where this holder's has exited.
@@ -201,7 +213,7 @@ class Leadership {
   uint64_t void_end_epoch_ = 0;  // A committed end up to this epoch belongs to an earlier launch.
 
   // It is current as of target_time_ once its log ends at target_log_end_ or later.
-  std::optional<std::pair<uint64_t, uint64_t>> target_log_end_;
+  std::optional<LogEnd> target_log_end_;
   TimePoint target_time_;
   std::optional<TimePoint> current_time_;
   TimePoint resumption_time_;  // After the latest pause of this process.

@@ -31,6 +31,15 @@ std::string SerializeToText(const T& value) {
   return std::string(AsText(Serialize(value)));
 }
 
+HolderReport MakeIdentity(const LogHolderOptions& options) {
+  HolderReport identity{options.index, GetUnixMicroseconds(), options.session, options.context.host,
+                        options.context.job.GetOriginLocation()};
+  // A restarted agent reads a committed end before its process has opened the log.
+  if (const HolderState previous = ReadHolderState(options.directory); previous.session == options.session)
+    identity.takeover_count = previous.takeover_count;
+  return identity;
+}
+
 SiteTakeoverRules MakeSiteRules(const LogHolderOptions& options) {
   const JobDescription& job = options.context.job;
   SiteTakeoverRules rules{HolderSites(job), job.site_takeover_timeout};
@@ -45,8 +54,7 @@ SiteTakeoverRules MakeSiteRules(const LogHolderOptions& options) {
 LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      leadership_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host,
-                   options_.context.job.GetOriginLocation()},
+      leadership_(MakeIdentity(options_),
                   options_.context.job.GetHolderCount(),
                   LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime(),
                   MakeSiteRules(options_)),
@@ -269,6 +277,7 @@ void LogHolder::UpdateState() {
   state_.reachable_holders.clear();
   for (const auto& [index, report] : leadership_.GetHolders()) state_.reachable_holders.push_back(index);
   state_.has_seen_master = leadership_.report().has_seen_master;
+  state_.takeover_count = leadership_.report().takeover_count;
   UpdateRecord();
   state_.outcome = leadership_.outcome();
   if (leadership_.IsSuperseded() && !leadership_.IsMaster())

@@ -140,7 +140,7 @@ void LogStore::SaveMemory(uint64_t synced_position) const {
     voter_mask |= uint32_t{state_.holder_set.HasIndex(index)} << index;
   options_.save_memory({token_, promise_.epoch, GetHistory().GetEpochAt(synced_position), synced_position,
                         state_.holder_set.HasVoter(options_.holder_index, token_), options_.run_id,
-                        voter_mask, is_disk_full_});
+                        voter_mask, is_disk_full_, state_.takeover_count});
 }
 
 void LogStore::StorePromise(const Promise& promise) {

@@ -44,7 +44,9 @@ bool StudySummaryReader::IsFinal() const {
 
 uint64_t StudySummaryReader::ComputeChecksum() const {
   ByteWriter writer;
-  writer.WriteVarint(snapshot_.reader().state().run_id);
+  // A takeover and a recovery use the ids of the units that they have given up again.
+  const LogState& log = snapshot_.reader().state();
+  for (const uint64_t value : {log.run_id, log.takeover_count, log.gap_count}) writer.WriteVarint(value);
   WriteValue(writer, summary_);
   for (const RangeSet* units : {&units_.saved, &units_.skipped, &units_.omitted}) units->Write(writer);
   // A member that is computed again gets another unit.

@@ -46,8 +46,16 @@ class SummaryDirectory {
 
   bool HasFile(const std::string& name) const { return checksums_.contains(name); }
 
+  void RefuseForeignFile(const std::string& name) const {
+    const std::string path = path_ + '/' + name;
+    if (HasFile(name) || !std::filesystem::exists(std::filesystem::symlink_status(path))) return;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("the study has not written {}, and would replace it; move that file away", path));
+  }
+
   void WriteFile(const std::string& name, const std::string& checksum,
                  const std::function<void(const std::string&)>& write_file) {
+    RefuseForeignFile(name);
     FileSystem& file_system = GetPosixFileSystem();
     file_system.CreateDirectories(path_);
     checksums_[name].clear();
@@ -83,6 +91,11 @@ void RequireNetcdfForSummaries() {
                 fmt::format("the study's summaries are NetCDF files, and need libnetcdf: {}", error.what()));
   }
 #endif
+}
+
+void RefuseForeignSummaries(const StudyDefinition& study, const std::string& output_directory) {
+  const SummaryDirectory directory(output_directory);
+  for (const StudySummary& summary : study.summaries) directory.RefuseForeignFile(summary.name + ".nc");
 }
 
 void RemoveStudySummaries(const std::string& output_directory) {

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "study/definition/stored_study.h"
+
 namespace metacomm {
 
 // Brings `output_directory`/summaries up to date with the log: it writes NAME.nc for each summary that counts
@@ -13,6 +15,9 @@ std::vector<std::string> WriteStudySummaries(const std::string& output_directory
 
 // Throws kInvalidArgument if this host lacks the library with which WriteStudySummaries writes.
 void RequireNetcdfForSummaries();
+
+// Throws kInvalidArgument if a summary of `study` would replace a file that no study has written.
+void RefuseForeignSummaries(const StudyDefinition& study, const std::string& output_directory);
 
 // Removes the files that WriteStudySummaries has written. It can write them again from the log.
 void RemoveStudySummaries(const std::string& output_directory);
