@@ -274,7 +274,7 @@ void HolderHosts::CheckCurrentCopies() {
     if (host.agent == nullptr || !host.agent->IsRunning() || host.agent->HasStopped()) continue;
     if (now - host.agent->report_time() > 1s) continue;  // Readers check the age of its status.
     const HolderReport& report = host.agent->leadership().report();
-    REQUIRE(!report.is_current || report.GetLogEnd() >= std::pair(point.epoch, point.position),
+    REQUIRE(!report.is_current || report.GetLogEnd() >= LogEnd(0, point.epoch, point.position),
             "holder {} takes its log for current, but lacks position {} of epoch {}", report.index,
             point.position, point.epoch);
   }
