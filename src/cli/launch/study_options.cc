@@ -60,7 +60,7 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<StudyDefinition> stored = FindLivePlan(directory) ? LoadStudy(directory) : std::nullopt;
   if (!stored) return;
-  const auto has_logged_rows = [&] {
+  const auto has_logged_rows = [study, directory] {
     const std::optional<LogState> state = ReadLogState(directory);
     return state && !FindExtendedStage(*study, state->job->attributes);
   };

@@ -65,8 +65,11 @@ bool IsDrained(const JobStatus& status, double time) {
   });
 }
 
-// Pauses the job until its running units are saved, and then requests the cancellation.
-void DrainJob(const Path& directory) {
+// Pauses the job until its running units are saved, and then requests the cancellation. Returns false if it is not running.
+bool DrainJob(const Path& directory) {
+  JobStatus status = ReadJobStatus(directory);
+  RequireKnownJobState(directory, status);
+  if (HasEnded(status.state)) return false;
   RefuseMpiJob(directory, "--drain");
   const bool was_paused = ReadRequestedSteering(directory).is_paused;
   SubmitCommand(directory, {Kind::kPause});
@@ -74,7 +77,6 @@ void DrainJob(const Path& directory) {
   std::fflush(stdout);
   double pause_time = 0;  // When the sites know of the pause, by the master's clock.
   Incarnation master_incarnation = 0;
-  JobStatus status;
   do {
     std::this_thread::sleep_for(SchedulerTimings().report_interval);
     status = ReadJobStatus(directory);
@@ -82,9 +84,11 @@ void DrainJob(const Path& directory) {
     if (std::exchange(master_incarnation, incarnation) != incarnation)
       pause_time = status.updated_at + ToSeconds(SchedulerTimings().heartbeat_interval);
   } while (!HasEnded(status.state) && !(status.state == JobState::kPaused && IsDrained(status, pause_time)));
+  RequireKnownJobState(directory, status);
   // In this order, no master resumes the job before it stops.
   if (!HasEnded(status.state)) QueueCommand(directory, {Kind::kCancel});
   if (!was_paused) QueueCommand(directory, {Kind::kResume});
+  return true;
 }
 
 CommandAction DefineCancel(CLI::App& command) {
@@ -92,8 +96,7 @@ CommandAction DefineCancel(CLI::App& command) {
   const auto drains = std::make_shared<bool>();
   command.add_flag("--drain", *drains, "Let the running units finish first");
   return [directory, drains] {
-    const bool is_draining = *drains && !HasEnded(ReadJobStatus(*directory).state);
-    if (is_draining) DrainJob(*directory);
+    const bool is_draining = *drains && DrainJob(*directory);
     std::puts(CancelJob(*directory) || is_draining ? "The job has stopped. Saved results are kept."
                                                    : "The job is not running.");
     return 0;

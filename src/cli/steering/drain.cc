@@ -23,6 +23,7 @@ bool WaitForDrain(const DrainArguments& arguments, bool moves_master) {
     const JobStatus status = ReadJobStatus(arguments.directory);
     const auto site = std::ranges::find(status.sites, arguments.site, &SiteStatus::name);
     if (site == status.sites.end() || site->drain.empty() || site->drain == "abandoned") return false;
+    RequireKnownJobState(arguments.directory, status);
     if (HasEnded(status.state)) return true;
     if (site->drain == "drained" && !(moves_master && status.master_site == arguments.site)) return true;
     std::this_thread::sleep_for(SchedulerTimings().report_interval);

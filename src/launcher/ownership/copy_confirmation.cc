@@ -28,21 +28,47 @@ HolderAnswer AskOtherHolders(const Path& holder_directory, HolderIndex index, co
   return QueryAllHolders(config, hosts, query, kConfirmationTimeout, 1);
 }
 
-}  // namespace
-
-CopyConfirmation ConfirmCopy(const Path& holder_directory) {
+// Returns nullopt if the directory has no other holders. Those of a copy are its original's.
+std::optional<HolderQuery> MakeOutlineQuery(const Path& holder_directory, HolderIndex index) {
   const std::optional<RunFile> run_file = ReadRunFile(holder_directory);
-  const HolderIndex index = ReadHolderState(holder_directory).index;
-  // The replicas of a copy are those of its original.
-  if (!run_file || (index == kOriginHolder && IsRelocated(holder_directory)))
-    return CopyConfirmation::kNoAnswer;
-  const LogDirectory log = GetLogDirectory(holder_directory);
-  const LogView view(log, false);
+  if (!run_file || (index == kOriginHolder && IsRelocated(holder_directory))) return std::nullopt;
   HolderQuery query;
   query.job_id = run_file->job_id;
   query.run_id = run_file->run.id;
   query.reads_outlines = true;
   query.outlined_origin = ReadOriginDirectory(holder_directory);
+  return query;
+}
+
+}  // namespace
+
+bool HasAllRecords(const Path& holder_directory) {
+  const LogDirectory log = GetLogDirectory(holder_directory);
+  // Every reader of a live holder's directory waits until that is current.
+  if (!std::filesystem::exists(holder_directory / kTakeoverFile) || log.IsKnownLatest() ||
+      IsHolderLive(holder_directory) || ReadRequestedSteering(holder_directory).is_recovery_requested)
+    return true;
+  const HolderIndex index = ReadHolderState(holder_directory).index;
+  const std::optional<HolderQuery> query = MakeOutlineQuery(holder_directory, index);
+  if (!query) return true;
+  const HolderAnswer answer = AskOtherHolders(holder_directory, index, *query);
+  const LogHistory history = GetLogOutline(LogView(log, false).state()).history;
+  const auto is_live = [&](const HeldRun& run) { return run.stored.run.id == query->run_id && run.is_live; };
+  const auto has_later_records = [&](const HeldOutline& held) {
+    const LogHistory& other = held.outline.history;
+    return !history.Contains(other.RemoveEmptyEpochs({other.GetEpochAt(other.end_position), other.end_position}));
+  };
+  return !answer.outlines.empty() && std::ranges::none_of(answer.runs, is_live) &&
+         std::ranges::none_of(answer.outlines, has_later_records);
+}
+
+CopyConfirmation ConfirmCopy(const Path& holder_directory) {
+  const HolderIndex index = ReadHolderState(holder_directory).index;
+  const std::optional<HolderQuery> outline_query = MakeOutlineQuery(holder_directory, index);
+  if (!outline_query) return CopyConfirmation::kNoAnswer;
+  const HolderQuery& query = *outline_query;
+  const LogDirectory log = GetLogDirectory(holder_directory);
+  const LogView view(log, false);
   HolderAnswer answer = AskOtherHolders(holder_directory, index, query);
   // A shared file system shows the other holders without ssh.
   if (index != kOriginHolder) {

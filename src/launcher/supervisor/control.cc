@@ -201,6 +201,14 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
                           FormatDuration(timeout)));
 }
 
+void RequireKnownJobState(const Path& holder_directory, const JobStatus& status) {
+  if (!MayRunElsewhere(holder_directory, status)) return;
+  throw Error(ErrorCode::kSystem,
+              fmt::format("this host has left the job, whose other hosts may still run units; repeat the "
+                          "`metacomm run` command here, and then this one. `metacomm cancel {}` stops them at once",
+                          holder_directory.string()));
+}
+
 void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes, bool adopts_run) {
   RemoveCancellations(output_directory);
   GetLogDirectory(output_directory).RemoveCommands([](const SteeringCommand& command) {
@@ -228,7 +236,10 @@ bool CancelJob(const Path& output_directory) {
            (holder.session == 0 && holder.IsStandby() && holder.outcome);
   };
   if (has_stopped()) {
-    if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) {
+    // Without replicas, the other hosts compute on until a supervisor tells them to stop.
+    const bool has_orphaned_hosts = !HasTakeover(output_directory) && MayHaveOrphanedHosts(output_directory) &&
+                                    !FindOriginalDirectory(output_directory) && !MayBeCopy(output_directory);
+    if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory) && !has_orphaned_hosts) {
       CheckJobHasStopped(output_directory);
       if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory) &&
           !MayBeCopy(output_directory))

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launcher/takeover/command_queue.h"
+#include "status/job_status.h"
 
 namespace metacomm {
 
@@ -13,6 +14,9 @@ void CheckOutputDirectory(const Path& path);
 // kSystem if a job that may be running does not commit the command in time; it may then have taken effect or
 // not.
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command);
+
+// Throws kSystem, with a remedy, if MayRunElsewhere holds.
+void RequireKnownJobState(const Path& holder_directory, const JobStatus& status);
 
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
 void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes, bool adopts_run);

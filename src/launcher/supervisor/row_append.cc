@@ -71,7 +71,8 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
       command.file_digests[name] = ComputeChecksum(AsBytes(ReadFile(directory / name)));
     SubmitCommand(directory, command);
   }
-  while (FindLivePlan(directory) && !(has_rows ? has_rows() : HasRows(directory, row_count)))
+  options.has_appended_rows = has_rows ? has_rows : std::bind_front(HasRows, directory, row_count);
+  while (FindLivePlan(directory) && !options.has_appended_rows())
     std::this_thread::sleep_for(kPollInterval);
   options.additional_lock_name = fmt::format("append-{}", row_count);
   if (!options.is_quiet)

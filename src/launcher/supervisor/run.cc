@@ -44,6 +44,7 @@ constexpr int kMaximumSupervisorRestarts = 10;
 constexpr Duration kAgentRestartTimeout = 10s;
 // A shutdown signals all processes of the host within this time.
 constexpr Duration kShutdownSignalDelay = 2s;
+constexpr const char* kMissingRowsMessage = "the job has ended without the appended rows";
 
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
   return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options.program) &&
@@ -213,7 +214,7 @@ class Launcher {
     }
     loop_.Run();
     console_->FinishOutput();
-    if (run_status_.message == kMissingResultsMessage && interruption_count_ == 0) FetchMissingResults();
+    ResumeIfIncomplete();
     if (const std::optional<std::string> loss = DescribeDirectoryLoss(directory_, lock_)) {
       console_->PrintMessage(*loss);
       return kExitInterrupted;
@@ -253,18 +254,46 @@ class Launcher {
                                                       : ConsoleLevel::kProgress);
   }
 
-  // A master copies the replicas' log at its start.
-  void FetchMissingResults() {
-    if (!options_.additional_lock_name.empty() ||
+  bool LacksResults() const { return run_status_.message == kMissingResultsMessage; }
+
+  bool LacksAppendedRows() const {
+    return options_.has_appended_rows && run_status_.exit_status.value_or(kExitInterrupted) <= kExitFailure &&
+           !DescribeDirectoryLoss(directory_, lock_) && !options_.has_appended_rows();
+  }
+
+  // A master copies the replicas' log at its start, and adds the rows that a takeover has given up.
+  void ResumeIfIncomplete() {
+    if (!LacksResults() && !LacksAppendedRows()) return;
+    std::unique_ptr<ProcessLock> launcher_lock;
+    if (!options_.additional_lock_name.empty()) {
+      // The launcher that has the lock resumes the job first.
+      std::unique_lock lock(loop_.mutex());
+      while (interruption_count_ == 0 && !DescribeDirectoryLoss(directory_, lock_) &&
+             !(launcher_lock = ProcessLock::TryAcquire(directory_ / kLauncherLock)))
+        loop_.RunOnce(lock, 100ms);
+      if (launcher_lock) run_status_ = ReadRunStatus(directory_);
+    }
+    if (LacksResults()) {
+      // Another command may have appended rows, and stored their table.
+      const std::optional<LaunchPlan> plan = ReadLaunchPlan(directory_);
+      ResumeJob(fmt::format("{}; resuming it to copy them", kMissingResultsMessage),
+                !plan || plan->program_checksum == ComputeProgramChecksum(options_.program));
+    }
+    if (LacksAppendedRows() && options_.prepare)
+      ResumeJob(fmt::format("{}; resuming it to add them", kMissingRowsMessage), true);
+    if (!LacksAppendedRows()) return;
+    run_status_.exit_status = kExitInterrupted;
+    run_status_.message = kMissingRowsMessage;
+  }
+
+  void ResumeJob(const std::string& message, bool stores_table) {
+    if (interruption_count_ > 0 || DescribeDirectoryLoss(directory_, lock_) ||
         !WaitUntil(kAgentExitTimeout, [&] { return !FindLivePlan(directory_); }))
       return;
-    console_->PrintMessage(fmt::format("{}; resuming it to copy them", kMissingResultsMessage));
+    console_->PrintMessage(message);
     RunOptions options = options_;
     options.accepts_changes = options.recomputes = options.adopts_run = false;
-    // Another command has appended rows, and has stored their table.
-    if (const std::optional<LaunchPlan> plan = ReadLaunchPlan(directory_);
-        plan && plan->program_checksum != ComputeProgramChecksum(options.program))
-      options.prepare = nullptr;
+    if (!stores_table) options.prepare = nullptr;
     try {
       PrepareLaunch(options, reservation_);
     } catch (const Error& error) {

@@ -19,6 +19,8 @@ struct RunOptions : LaunchRequest {
   // Optional. Takes the place of RunPreflight.
   std::function<int(const RunOptions& options, Duration timeout)> run_preflight;
   std::string additional_lock_name;  // If set, it attaches to a running job beside another launcher.
+  // Set if the command has added rows to a running job. Whether the log has them.
+  std::function<bool()> has_appended_rows;
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.
   std::function<bool(const JobStatus& status)> should_stop;

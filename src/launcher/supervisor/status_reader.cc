@@ -9,6 +9,7 @@
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
+#include "launcher/ownership/job_continuity.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
 #include "result_log/reader/result_reader.h"
@@ -123,7 +124,7 @@ TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescrip
 }
 
 // The master's report may precede the command, or be that of an earlier launch.
-void AddRequestedDrains(const SteeringState& steering, JobStatus& status) {
+void AddRequestedDrains(const Path& output_directory, const SteeringState& steering, JobStatus& status) {
   for (size_t index = 0; index < status.sites.size(); ++index) {
     std::string& drain = status.sites[index].drain;
     if (!steering.IsSiteDraining(index)) {
@@ -131,7 +132,7 @@ void AddRequestedDrains(const SteeringState& steering, JobStatus& status) {
     } else if (steering.IsSiteAbandoned(index)) {
       drain = "abandoned";
     } else if (drain != "drained") {
-      drain = HasEnded(status.state) ? "drained" : "draining";
+      drain = HasEnded(status.state) && !MayRunElsewhere(output_directory, status) ? "drained" : "draining";
     }
   }
 }
@@ -166,6 +167,17 @@ RunStatus ReadRunStatus(const Path& output_directory) {
   return ConvertOrDefault<RunStatus>(ReadJsonFile(output_directory / kRunStatusFile));
 }
 
+bool MayHaveOrphanedHosts(const Path& output_directory) {
+  const std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory);
+  return plan && !ReadRunStatus(output_directory).exit_status &&
+         std::ranges::count(plan->agents, AgentPlacement::kFixedHost, &AgentPlan::placement) != 0;
+}
+
+bool MayRunElsewhere(const Path& output_directory, const JobStatus& status) {
+  return status.state == JobState::kInterrupted && !FindOriginalDirectory(output_directory) &&
+         (MayHaveGoneOnElsewhere(output_directory) || MayHaveOrphanedHosts(output_directory));
+}
+
 void AddDiskWarning(const Path& output_directory, JobStatus& status) {
   std::error_code error;
   const std::filesystem::space_info space =
@@ -192,7 +204,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   status.output_directory = std::filesystem::absolute(output_directory);
   const SteeringState steering = ReadRequestedSteering(output_directory);
   status.excluded_hosts = steering.excluded_hosts;
-  AddRequestedDrains(steering, status);
+  AddRequestedDrains(output_directory, steering, status);
   if (run.message == kMissingResultsMessage) status.state = JobState::kInterrupted;
   if (status.state == JobState::kInterrupted || status.state == JobState::kCancelled ||
       status.state == JobState::kError) {

@@ -9,6 +9,13 @@ namespace metacomm {
 // Returns the defaults if the file is missing or damaged.
 RunStatus ReadRunStatus(const Path& output_directory);
 
+// Whether no supervisor of `output_directory` has seen the end of a launch that has other hosts. Unless one
+// runs now, their workers may be computing without it.
+bool MayHaveOrphanedHosts(const Path& output_directory);
+
+// Whether `status`, which is that of `output_directory`, shows a stop only because this host has left the job.
+bool MayRunElsewhere(const Path& output_directory, const JobStatus& status);
+
 // CheckDiskSpace for the file system of the log in `output_directory`.
 void AddDiskWarning(const Path& output_directory, JobStatus& status);
 

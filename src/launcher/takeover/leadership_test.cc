@@ -187,6 +187,30 @@ TEST_F(LeadershipTest, OneOfTwoStartingMastersResigns) {
   EXPECT_EQ(GetMasters().size(), 1U);
 }
 
+TEST_F(LeadershipTest, GivenUpMasterWithALaterEpochNeitherLeadsNorEndsTheRun) {
+  for (const bool has_ended : {false, true}) {
+    for (const HolderIndex index : {0, 1, 2}) {
+      holders_[index].memory = {.token = 1, .synced_epoch = 1, .synced_position = 100, .is_voter = true, .voter_mask = 7};
+      StartHolder(index);
+    }
+    RunFor(kTimeout);
+    cuts_ = {{0, 1}, {0, 2}};
+    for (const HolderIndex index : {1, 2}) holders_[index].memory.takeover_count = 1;
+    holders_[0].memory.promised_epoch = holders_[0].memory.synced_epoch = 1000;
+    RunFor(3 * kTimeout);
+    ASSERT_EQ(GetMasters(), (Masters{0, 1}));
+    if (has_ended) holders_[0].leadership->AnnounceStop(JobOutcome{kExitSuccess});
+    cuts_.clear();
+    RunFor(Leadership::kReportInterval * 3);
+    EXPECT_EQ(holders_[0].leadership->IsMaster(), has_ended);
+    for (const HolderIndex index : {1, 2}) {
+      EXPECT_EQ(holders_[index].leadership->FindMaster()->index, 1);
+      EXPECT_EQ(holders_[index].leadership->report().last_master_index, 1);
+      EXPECT_FALSE(holders_[index].leadership->outcome());
+    }
+  }
+}
+
 TEST_F(LeadershipTest, CancelledRunIsNotTakenOver) {
   RunFor(kTimeout);
   holders_[0].leadership->AnnounceStop(JobOutcome{kExitInterrupted, "cancelled"});
