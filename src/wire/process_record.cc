@@ -72,9 +72,10 @@ std::optional<uint64_t> ProcessRecord::GetRunningUnit() const {
 void ProcessRecord::SetHolderMemory(const HolderMemory& memory) {
   const int selector = page_[kMemorySelectorOffset] == 0 ? 1 : 0;
   int offset = kMemoryOffset + selector * kMemorySize;
-  for (const uint64_t value : {memory.token, memory.promised_epoch, memory.synced_epoch,
-                               memory.synced_position, static_cast<uint64_t>(memory.is_voter), memory.run_id,
-                               uint64_t{memory.voter_mask}, static_cast<uint64_t>(memory.is_disk_full), memory.takeover_count}) {
+  for (const uint64_t value :
+       {memory.token, memory.promised_epoch, memory.synced_epoch, memory.synced_position,
+        static_cast<uint64_t>(memory.is_voter), memory.run_id, uint64_t{memory.voter_mask},
+        static_cast<uint64_t>(memory.is_disk_full), memory.takeover_count}) {
     StoreNumber(offset, value);
     offset += 8;
   }
@@ -90,7 +91,8 @@ HolderMemory ProcessRecord::GetHolderMemory() const {
           LoadNumber(offset + 32) != 0,
           LoadNumber(offset + 40),
           static_cast<uint32_t>(LoadNumber(offset + 48)),
-          LoadNumber(offset + 56) != 0, LoadNumber(offset + 64)};
+          LoadNumber(offset + 56) != 0,
+          LoadNumber(offset + 64)};
 }
 
 void ProcessRecord::SetHostDeadline(std::optional<TimePoint> deadline) {

@@ -25,10 +25,11 @@ struct RunState {
   bool is_aborted = false;
   LostSites lost_sites;
   bool has_remote_client = false;  // A rank or agent on another host is connected to it.
-  LaunchEnd launch_end;  // The latest that an agent of any site has announced.
-  uint64_t takeover_count = 0;  // Of the latest master.
+  LaunchEnd launch_end;            // The latest that an agent of any site has announced.
+  uint64_t takeover_count = 0;     // Of the latest master.
   bool operator==(const RunState&) const = default;
-  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client, launch_end, takeover_count)
+  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client, launch_end,
+                  takeover_count)
 };
 
 // FrameType::kSiteSurvey, from an agent that has no supervisor, or whose launch has ended.

@@ -65,7 +65,8 @@ bool IsDrained(const JobStatus& status, double time) {
   });
 }
 
-// Pauses the job until its running units are saved, and then requests the cancellation. Returns false if it is not running.
+// Pauses the job until its running units are saved, and then requests the cancellation. Returns false if it
+// is not running.
 bool DrainJob(const Path& directory) {
   JobStatus status = ReadJobStatus(directory);
   RequireKnownJobState(directory, status);

@@ -504,8 +504,8 @@ struct BacklogUpdate {
 
 // From a gateway to a master that connects, or that a later master has replaced.
 struct MasterCheck {
-  uint64_t latest_epoch = 0;  // A master of an earlier epoch stops.
-  CommitPoint commit_point;   // So does one whose log lacks this.
+  uint64_t latest_epoch = 0;    // A master of an earlier epoch stops.
+  CommitPoint commit_point;     // So does one whose log lacks this.
   uint64_t takeover_count = 0;  // So does one whose log has a lower one.
   METACOMM_FIELDS(latest_epoch, commit_point, takeover_count)
 };

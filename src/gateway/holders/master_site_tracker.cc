@@ -20,13 +20,18 @@ MasterSiteTracker::MasterSiteTracker(const ProcessContext& context, Router& rout
 bool MasterSiteTracker::AdmitMaster(uint64_t takeover_count, uint64_t epoch) {
   if (!context_.job.HasReplicaSites()) return true;
   UpdateLocation({takeover_count, epoch, context_.site});
-  return takeover_count == location_.takeover_count && takeover_count == takeover_count_ && epoch == location_.epoch && context_.job.master_site == context_.site;
+  return takeover_count == location_.takeover_count && takeover_count == takeover_count_ &&
+         epoch == location_.epoch && context_.job.master_site == context_.site;
 }
 
 void MasterSiteTracker::UpdateLocation(const MasterLocation& location) {
-  if (std::pair(location.takeover_count, location.epoch) <= std::pair(location_.takeover_count, location_.epoch) || location.site >= context_.job.sites.size()) return;
+  if (std::pair(location.takeover_count, location.epoch) <=
+          std::pair(location_.takeover_count, location_.epoch) ||
+      location.site >= context_.job.sites.size())
+    return;
   location_ = location;
-  if (location.site != context_.job.master_site || location.takeover_count != takeover_count_) return on_moved_();
+  if (location.site != context_.job.master_site || location.takeover_count != takeover_count_)
+    return on_moved_();
   for (const GatewayId peer : peers_) SendLocation(peer);
 }
 

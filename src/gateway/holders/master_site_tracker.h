@@ -15,8 +15,8 @@ struct MasterLocation {
 // master's site, so a gateway starts its services again when that changes, and after a takeover.
 class MasterSiteTracker {
  public:
-  // Updates `location`, whose site is context.job.master_site at first, and calls `on_moved` once it has another site or takeover count.
-  // The arguments must outlive it.
+  // Updates `location`, whose site is context.job.master_site at first, and calls `on_moved` once it has
+  // another site or takeover count. The arguments must outlive it.
   MasterSiteTracker(const ProcessContext& context, Router& router, MasterLocation& location,
                     std::function<void()> on_moved);
 

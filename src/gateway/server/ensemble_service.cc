@@ -61,7 +61,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         .on_connected =
             [this](ClientId client, const ClientIdentity& identity) {
               // Its answer moves the master's site here.
-              if (identity.role == ClientRole::kMaster && context_.site != context_.job.master_site && master_site_ != nullptr)
+              if (identity.role == ClientRole::kMaster && context_.site != context_.job.master_site &&
+                  master_site_ != nullptr)
                 Send(client, TrafficClass::kControl, MasterCheck{});
               node_.HandleClientConnected(client, identity, BeginEvent());
               if (store_ && identity.role == ClientRole::kMaster)
@@ -115,7 +116,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     if (store_ && store_->HandleMessage(client, message)) return;
     if (hosts_.HandleMessage(client, message)) return;
     if (const auto* master = std::get_if<MasterEpoch>(&message);
-        master != nullptr && master_site_ != nullptr && !master_site_->AdmitMaster(master->takeover_count, master->epoch)) {
+        master != nullptr && master_site_ != nullptr &&
+        !master_site_->AdmitMaster(master->takeover_count, master->epoch)) {
       // Otherwise the services are about to start again for this master.
       if (const MasterLocation& latest = master_site_->location();
           std::pair(master->takeover_count, master->epoch) < std::pair(latest.takeover_count, latest.epoch))

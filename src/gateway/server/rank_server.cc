@@ -39,7 +39,8 @@ struct MembershipMessage {
 
 class RankServer::Implementation {
  public:
-  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router, uint64_t takeover_count)
+  Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+                 uint64_t takeover_count)
       : scheduler_(scheduler),
         job_(context.job),
         launch_id_(context.launch_id),
@@ -581,7 +582,8 @@ class RankServer::Implementation {
   Timer announcement_timer_;
 };
 
-RankServer::RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router, uint64_t takeover_count)
+RankServer::RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+                       uint64_t takeover_count)
     : implementation_(std::make_unique<Implementation>(scheduler, context, router, takeover_count)) {}
 
 RankServer::~RankServer() = default;

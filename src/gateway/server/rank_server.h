@@ -32,8 +32,10 @@ class RankServer {
     std::function<std::optional<SiteWork>()> get_site_work;
   };
 
-  // Installs the router's handlers for rank packets and Service::kMembership. `takeover_count` is that of the latest master.
-  RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router, uint64_t takeover_count = 0);
+  // Installs the router's handlers for rank packets and Service::kMembership. `takeover_count` is that of the
+  // latest master.
+  RankServer(EventScheduler& scheduler, const ProcessContext& context, Router& router,
+             uint64_t takeover_count = 0);
   ~RankServer();
 
   void SetCallbacks(Callbacks callbacks);

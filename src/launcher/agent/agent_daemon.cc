@@ -234,7 +234,11 @@ class AgentDaemon {
   }
 
   void ApplyDirective(const Directive& directive) {
-    if (directive.outcome) autonomy_->EndLaunch();
+    if (directive.outcome) {
+      const SiteMonitor* monitor = agent_->site_monitor();
+      if (monitor != nullptr && monitor->IsGivenUp(directive.takeover_count)) return;
+      autonomy_->EndLaunch(directive.takeover_count);
+    }
     agent_->ApplyDirective(directive);
   }
 
@@ -333,7 +337,8 @@ class AgentDaemon {
         !(detached_time > 30s && agent_->DescribeLossOfRun()) &&
         unsupervised_time <= std::max<Duration>(2 * agent_->job().site_autonomy, 1h))
       return;
-    if (has_outcome || (has_job_ended && has_ensemble_ended)) autonomy_->EndLaunch();
+    if (has_outcome || (has_job_ended && has_ensemble_ended))
+      autonomy_->EndLaunch(monitor != nullptr ? monitor->takeover_count() : 0);
     // A connection that is silent may never take the last output.
     supervisor_.reset();
     is_reporting_ = false;

@@ -19,7 +19,7 @@ class SiteAutonomy {
   // Call every kSupervisorHeartbeatInterval.
   void AdvanceTime();
   // Records the end on disk, and tells the gateways, which tell every site.
-  void EndLaunch(uint64_t takeover_count = 0);
+  void EndLaunch(uint64_t takeover_count);
   void HandleChildExit(pid_t pid, ExitCode exit);
 
   bool IsSupervisorSilent() const;

@@ -56,7 +56,8 @@ bool HasAllRecords(const Path& holder_directory) {
   const auto is_live = [&](const HeldRun& run) { return run.stored.run.id == query->run_id && run.is_live; };
   const auto has_later_records = [&](const HeldOutline& held) {
     const LogHistory& other = held.outline.history;
-    return !history.Contains(other.RemoveEmptyEpochs({other.GetEpochAt(other.end_position), other.end_position}));
+    return !history.Contains(
+        other.RemoveEmptyEpochs({other.GetEpochAt(other.end_position), other.end_position}));
   };
   return !answer.outlines.empty() && std::ranges::none_of(answer.runs, is_live) &&
          std::ranges::none_of(answer.outlines, has_later_records);

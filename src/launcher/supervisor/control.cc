@@ -203,10 +203,11 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
 
 void RequireKnownJobState(const Path& holder_directory, const JobStatus& status) {
   if (!MayRunElsewhere(holder_directory, status)) return;
-  throw Error(ErrorCode::kSystem,
-              fmt::format("this host has left the job, whose other hosts may still run units; repeat the "
-                          "`metacomm run` command here, and then this one. `metacomm cancel {}` stops them at once",
-                          holder_directory.string()));
+  throw Error(
+      ErrorCode::kSystem,
+      fmt::format("this host has left the job, whose other hosts may still run units; repeat the "
+                  "`metacomm run` command here, and then this one. `metacomm cancel {}` stops them at once",
+                  holder_directory.string()));
 }
 
 void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes, bool adopts_run) {
@@ -237,7 +238,8 @@ bool CancelJob(const Path& output_directory) {
   };
   if (has_stopped()) {
     // Without replicas, the other hosts compute on until a supervisor tells them to stop.
-    const bool has_orphaned_hosts = !HasTakeover(output_directory) && MayHaveOrphanedHosts(output_directory) &&
+    const bool has_orphaned_hosts = !HasTakeover(output_directory) &&
+                                    MayHaveOrphanedHosts(output_directory) &&
                                     !FindOriginalDirectory(output_directory) && !MayBeCopy(output_directory);
     if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory) && !has_orphaned_hosts) {
       CheckJobHasStopped(output_directory);

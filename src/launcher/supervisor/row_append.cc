@@ -72,8 +72,7 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
     SubmitCommand(directory, command);
   }
   options.has_appended_rows = has_rows ? has_rows : std::bind_front(HasRows, directory, row_count);
-  while (FindLivePlan(directory) && !options.has_appended_rows())
-    std::this_thread::sleep_for(kPollInterval);
+  while (FindLivePlan(directory) && !options.has_appended_rows()) std::this_thread::sleep_for(kPollInterval);
   options.additional_lock_name = fmt::format("append-{}", row_count);
   if (!options.is_quiet)
     fmt::print(stderr, "metacomm: the job in {} has {} rows now\n", directory.string(), row_count);

@@ -13,7 +13,8 @@ RunStatus ReadRunStatus(const Path& output_directory);
 // runs now, their workers may be computing without it.
 bool MayHaveOrphanedHosts(const Path& output_directory);
 
-// Whether `status`, which is that of `output_directory`, shows a stop only because this host has left the job.
+// Whether `status`, which is that of `output_directory`, shows a stop only because this host has left the
+// job.
 bool MayRunElsewhere(const Path& output_directory, const JobStatus& status);
 
 // CheckDiskSpace for the file system of the log in `output_directory`.

@@ -65,7 +65,10 @@ void Leadership::HandleReport(const HolderReport& report) {
   is_discovered_[report.index] = true;
   if (!IsSameSession(report) && report.session > own_.session && !outcome_) {
     AcceptNotice({{kExitInterrupted, "a later `metacomm run` of this job has taken over host " + own_.host},
-                  UINT64_MAX, 0, 0, UINT64_MAX});
+                  UINT64_MAX,
+                  0,
+                  0,
+                  UINT64_MAX});
   }
   if (report.index == own_.index || !IsSameSession(report)) return;
   const auto known = peers_.find(report.index);
@@ -85,8 +88,8 @@ void Leadership::HandleReport(const HolderReport& report) {
 
 bool Leadership::IsGivenUp(uint64_t takeover_count) const {
   return takeover_count < own_.last_master_takeover_count ||
-         std::ranges::any_of(GetHolders(),
-                             [&](const auto& entry) { return takeover_count < entry.second->takeover_count; });
+         std::ranges::any_of(
+             GetHolders(), [&](const auto& entry) { return takeover_count < entry.second->takeover_count; });
 }
 
 void Leadership::UpdateLastMaster(uint64_t takeover_count, uint64_t epoch, HolderIndex index) {
@@ -106,8 +109,9 @@ void Leadership::DiscardNotice() {
 void Leadership::AcceptNotice(const OutcomeNotice& notice) {
   own_.notice = notice;
   outcome_ = notice.outcome;
-  own_.lacks_results = own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
-                       own_.GetLogEnd() < LogEnd(notice.takeover_count, notice.synced_epoch, notice.synced_position);
+  own_.lacks_results =
+      own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
+      own_.GetLogEnd() < LogEnd(notice.takeover_count, notice.synced_epoch, notice.synced_position);
   if (own_.lacks_results) outcome_ = {kExitInterrupted, kMissingResultsMessage};
 }
 
@@ -216,7 +220,8 @@ bool Leadership::IsLiveMaster(const HolderReport& holder) const {
 const HolderReport* Leadership::FindMaster() const {
   const auto get_rank = [this](const HolderReport& holder) {
     const bool is_live = IsLiveMaster(holder);
-    return std::tuple(is_live, is_live && holder.phase == HolderPhase::kServingMaster, holder.takeover_count, holder.epoch);
+    return std::tuple(is_live, is_live && holder.phase == HolderPhase::kServingMaster, holder.takeover_count,
+                      holder.epoch);
   };
   const HolderReport* master = nullptr;
   for (const auto& [index, holder] : GetHolders()) {

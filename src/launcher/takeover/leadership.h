@@ -151,7 +151,8 @@ class Leadership {
   bool was_elected() const { return was_elected_; }
   // The master that every other one gives way to, this holder's included; otherwise null.
   const HolderReport* FindMaster() const;
-  // Whether `holder` has a master that commits, or still has time to start, and that no follower refuses and no takeover has given up.
+  // Whether `holder` has a master that commits, or still has time to start, and that no follower refuses and
+  // no takeover has given up.
   bool IsLiveMaster(const HolderReport& holder) const;
   // This holder and those that it hears, by index.
   std::map<HolderIndex, const HolderReport*> GetHolders() const;

@@ -190,7 +190,8 @@ TEST_F(LeadershipTest, OneOfTwoStartingMastersResigns) {
 TEST_F(LeadershipTest, GivenUpMasterWithALaterEpochNeitherLeadsNorEndsTheRun) {
   for (const bool has_ended : {false, true}) {
     for (const HolderIndex index : {0, 1, 2}) {
-      holders_[index].memory = {.token = 1, .synced_epoch = 1, .synced_position = 100, .is_voter = true, .voter_mask = 7};
+      holders_[index].memory = {
+          .token = 1, .synced_epoch = 1, .synced_position = 100, .is_voter = true, .voter_mask = 7};
       StartHolder(index);
     }
     RunFor(kTimeout);

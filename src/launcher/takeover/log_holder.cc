@@ -54,8 +54,7 @@ SiteTakeoverRules MakeSiteRules(const LogHolderOptions& options) {
 LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      leadership_(MakeIdentity(options_),
-                  options_.context.job.GetHolderCount(),
+      leadership_(MakeIdentity(options_), options_.context.job.GetHolderCount(),
                   LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime(),
                   MakeSiteRules(options_)),
       network_(loop, options_.context, options_.index,
