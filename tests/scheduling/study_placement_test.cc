@@ -47,7 +47,7 @@ TwoStageStudy MakeTwoStageStudy(const std::vector<std::pair<double, double>>& se
   }
   study.definition.stages[0].fields = {{.name = "grid", .store = StageField::Store::kTemporary}};
   StageDefinition& reader = study.definition.stages[1];
-  reader.references = {{.field = FieldId{0, 0}}};
+  reader.references = {{.field = FieldId{0, 0}, .is_argument = true}};
   if (is_grouped) {
     reader.group_column = 2;
     reader.job.members = groups;
@@ -120,7 +120,7 @@ TEST(StudyPlacementTest, OpenGroupsOfAReaderShrinkTowardsTheEnd) {
   stages[1].fields = stages[0].fields;
   stages.push_back(MakeTwoStageStudy(seconds, true, {}).definition.stages[1]);
   stages[2].name = "total";
-  stages[2].references = {{.field = FieldId{1, 0}}};
+  stages[2].references = {{.field = FieldId{1, 0}, .is_argument = true}};
   IndexStudy(study.definition);
   for (auto& [id, member] : study.shape.members) member.field_size = kStudyGridSize;
   for (uint32_t index = 0; index < kRowCount / kStudyGroupSize; ++index)

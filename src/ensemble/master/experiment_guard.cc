@@ -67,8 +67,11 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     if (!AddsDependentUnits() && (!ensemble.recomputes_changed_inputs || plan.forgets_inputs))
       log.AppendInputs({.forgotten_units = {0, job.unit_count}});
     // A script submits the calls again that it still needs.
-    if (ensemble.make_unit_source && state.steering.recomputes && job.round_ends.back() < job.unit_count)
+    if (ensemble.make_unit_source && state.steering.recomputes && job.round_ends.back() < job.unit_count) {
+      if (const FinalResults& results = state.final_results; results.commands)
+        log.AppendFinality({.commands = *results.commands, .reopened_units = results.final_units});
       log.AppendWithdrawal({{job.round_ends.back(), job.unit_count}});
+    }
   } else {
     repeats_recomputation_ = state.job && state.steering.recomputes && revisions_.accepts_master_changes();
   }

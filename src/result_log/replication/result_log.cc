@@ -190,7 +190,13 @@ uint64_t ResultLog::AppendAddition(const AdditionRecord& record) {
 }
 
 uint64_t ResultLog::AppendWithdrawal(const WithdrawalRecord& record) {
+  METACOMM_CHECK(state().final_results.final_units.Intersect(record.units).empty());
   return AppendRecord(RecordType::kWithdrawal, Serialize(record));
+}
+
+uint64_t ResultLog::AppendFinality(const FinalityRecord& record) {
+  METACOMM_CHECK(state().final_results.AllowsRecord(record, state().GetCommandStamp()));
+  return AppendRecord(RecordType::kFinality, Serialize(record));
 }
 
 uint64_t ResultLog::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {

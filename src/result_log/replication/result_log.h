@@ -103,7 +103,9 @@ class ResultLog {
   // Idempotent; the latest job record applies.
   uint64_t AppendJob(const JobRecord& job);
   uint64_t AppendAddition(const AdditionRecord& record);
+  // These two abort before they append a record that FinalResults does not allow.
   uint64_t AppendWithdrawal(const WithdrawalRecord& record);
+  uint64_t AppendFinality(const FinalityRecord& record);
   // A unit that `site` has saved needs a further execution, or with nullopt no longer does. Has no effect on
   // a unit that is not saved.
   uint64_t AppendFenceEpoch(const FenceEpochRecord& record);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "result_log/state/snapshot_sections.h"
 
 namespace metacomm {
@@ -84,6 +85,14 @@ uint64_t LogState::GetUnitLimit() const {
 uint64_t LogState::CountNeededUnits() const {
   const uint64_t limit = GetUnitLimit();
   return std::min(job.value().unit_count, limit) - (withdrawn_units.size() - (INT64_MAX - limit));
+}
+
+CommandStamp LogState::GetCommandStamp() const {
+  // A launch without --accept-changes is no command.
+  const uint64_t applied_acceptance_id = final_results.commands.value_or(CommandStamp()).acceptance_id;
+  return {ComputeChecksum(AsBytes(job.value().attributes)),
+          steering.acceptance_id != 0 ? steering.acceptance_id : applied_acceptance_id, discard_position,
+          gap_count};
 }
 
 void LogState::HideUnitsFrom(uint64_t limit) {

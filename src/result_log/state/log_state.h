@@ -8,6 +8,7 @@
 
 #include "result_log/state/context_history.h"
 #include "result_log/state/environment_record.h"
+#include "result_log/state/final_results.h"
 #include "result_log/state/generation_history.h"
 #include "result_log/state/holder_set.h"
 #include "result_log/state/input_ledger.h"
@@ -157,6 +158,8 @@ struct LogState {
 
   uint64_t takeover_count = 0;  // Of the kLineage records: those of `metacomm takeover`.
 
+  FinalResults final_results;  // Of a study.
+
   // Units whose inputs were leased before the audit of earlier inputs had ended.
   RangeSet unaudited_units;
 
@@ -168,6 +171,7 @@ struct LogState {
     visit(RecordType::kPriorities, state.steering.priorities);
     visit(RecordType::kEnvironment, state.environments);
     visit(RecordType::kFenceEpoch, state.fence_epochs);
+    visit(RecordType::kFinality, state.final_results);
     visit(RecordType::kLineage, state.takeover_count);
   }
 
@@ -191,6 +195,7 @@ struct LogState {
   // Returns the saved units whose files a second execution may have left incomplete. Format version 3 has
   // stored that as a loss after the unit's result.
   RangeSet ListPendingRewrites() const;
+  CommandStamp GetCommandStamp() const;
   // Returns INT64_MAX if the master has applied no limit.
   uint64_t GetUnitLimit() const;
   // Returns the number of units that are not withdrawn.

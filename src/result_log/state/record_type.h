@@ -48,6 +48,8 @@ enum class RecordType : uint32_t {
   kCompressedBatch = 50,
   kUnauditedUnits = 52,
 
+  kFinality = 58,
+
   // Reserved. ApplyRecord refuses a type for which it has no case.
   kFieldReferences = 39,
   kFieldRelease = 40,

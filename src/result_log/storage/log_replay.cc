@@ -204,6 +204,13 @@ void ApplyWithdrawal(const Record& record, LogState& state) {
   const auto withdrawal = Deserialize<WithdrawalRecord>(record.body);
   if (withdrawal.is_restored) return state.withdrawn_units.Erase(withdrawal.units);
   state.withdrawn_units.Insert(withdrawal.units);
+  state.final_results.conditional_units.Erase(withdrawal.units);
+}
+
+void ApplyFinality(const Record& record, LogState& state) {
+  const auto finality = Deserialize<FinalityRecord>(record.body);
+  state.final_results.ApplyRecord(finality);
+  for (const auto& [unit_id, new_unit_id] : finality.restored_units) state.withdrawn_units.Insert(unit_id);
 }
 
 // Bodies that the state keeps are copied, so that they do not retain a large read buffer.
@@ -249,6 +256,8 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       return ApplyAddition(record, state);
     case RecordType::kWithdrawal:
       return ApplyWithdrawal(record, state);
+    case RecordType::kFinality:
+      return ApplyFinality(record, state);
     case RecordType::kGeneration:
       return ApplyGeneration(record, state);
     case RecordType::kLineage:

@@ -74,6 +74,9 @@ struct StageReference {
   std::vector<std::string>
       targets;  // Of `input`; they may have placeholders. An empty one is the file's name.
   METACOMM_FIELDS(name, field, column_index, is_optional, is_per_row, is_argument, targets)
+
+  // Whether the member receives its value. Otherwise only a resource has it.
+  bool IsInput() const { return is_argument || !targets.empty(); }
 };
 
 // The rows of a table, grouped by the text of one column, in order of first appearance.

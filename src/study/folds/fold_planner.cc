@@ -552,10 +552,14 @@ FoldActions FoldPlanner::PlanFolds(TimePoint now, uint64_t first_unit_id, bool i
 
 // The following verify first, so that they never rely on a partial whose members have changed.
 
-MemberCoverage FoldPlanner::GetCoverage(size_t summary_index, uint64_t member_index) const {
+const PartialLedger& FoldPlanner::GetLedger(size_t summary_index) const {
   PartialLedger& ledger = summaries_[summary_index]->ledger;
   ledger.VerifyPartials();
-  return ledger.GetCoverage(member_index);
+  return ledger;
+}
+
+MemberCoverage FoldPlanner::GetCoverage(size_t summary_index, uint64_t member_index) const {
+  return GetLedger(summary_index).GetCoverage(member_index);
 }
 
 bool FoldPlanner::IsComplete(size_t summary_index) const {
@@ -569,8 +573,7 @@ const std::string& FoldPlanner::GetRefusal(size_t summary_index) const {
 }
 
 SummaryProgress FoldPlanner::GetProgress(size_t summary_index) const {
-  PartialLedger& ledger = summaries_[summary_index]->ledger;
-  ledger.VerifyPartials();
+  const PartialLedger& ledger = GetLedger(summary_index);
   SummaryProgress progress = ledger.progress();
   for (const auto& [partial_id, partial] : ledger.partials()) {
     if (!partial.IsAtMaster()) continue;
@@ -581,8 +584,7 @@ SummaryProgress FoldPlanner::GetProgress(size_t summary_index) const {
 }
 
 std::vector<std::vector<uint64_t>> FoldPlanner::ListPartialsAtMaster(size_t summary_index) const {
-  PartialLedger& ledger = summaries_[summary_index]->ledger;
-  ledger.VerifyPartials();
+  const PartialLedger& ledger = GetLedger(summary_index);
   std::vector<std::vector<uint64_t>> partials;
   for (const auto& [partial_id, partial] : ledger.partials()) {
     if (ledger.IsReadable(partial_id)) partials.push_back(partial.chunk_unit_ids);
@@ -591,8 +593,7 @@ std::vector<std::vector<uint64_t>> FoldPlanner::ListPartialsAtMaster(size_t summ
 }
 
 RangeSet FoldPlanner::ListMembersAtMaster(size_t summary_index) const {
-  PartialLedger& ledger = summaries_[summary_index]->ledger;
-  ledger.VerifyPartials();
+  const PartialLedger& ledger = GetLedger(summary_index);
   RangeSet members;
   for (const auto& [partial_id, partial] : ledger.partials()) {
     if (ledger.IsReadable(partial_id)) members.Insert(partial.members);

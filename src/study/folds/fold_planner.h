@@ -22,10 +22,11 @@ struct SummaryMember {
     kPending,    // Not decided yet, or being computed again. A partial that counts it is kept meanwhile.
     kAbsent,     // Skipped, failed, blocked, or excluded by the summary's `where`.
     kCommitted,  // It has a result, and passes `where`.
+    kBlocked,    // It keeps a result, and blocks the summary. A partial that counts that result is kept.
   };
 
   State state = State::kPending;
-  // The rest is of kCommitted.
+  // The rest is of kCommitted, and the digest also of kBlocked.
   bool has_data = true;  // False once the field is released or lost.
   SiteIndex site = 0;
   uint64_t unit_id = 0;  // In the job.
@@ -77,6 +78,8 @@ struct SummaryProgress {
   uint64_t partial_count = 0, transferred_size = 0;                      // Of the partials at the master.
 };
 
+class PartialLedger;
+
 class FoldPlanner {
  public:
   // `folds` are all fold units of the log, also the withdrawn ones, in ascending order. Every member starts
@@ -111,6 +114,7 @@ class FoldPlanner {
   // `first_unit_id`. `is_idle` says that no member is ready or running, so nothing is gained by waiting.
   FoldActions PlanFolds(TimePoint now, uint64_t first_unit_id, bool is_idle = false);
 
+  const PartialLedger& GetLedger(size_t summary_index) const;
   MemberCoverage GetCoverage(size_t summary_index, uint64_t member_index) const;
   // Whether no member is pending, and the partials at the master count exactly the committed ones.
   bool IsComplete(size_t summary_index) const;

@@ -50,6 +50,7 @@ void PartialLedger::CountMember(uint64_t member_index, int sign) {
   count(progress_.counted_count, is_committed && phase >= Phase::kInMaximum);
   count(progress_.at_master_count, is_committed && phase == Phase::kAtMaster);
   if (is_pending) update(pending_members_);
+  if (member.state == SummaryMember::State::kBlocked) update(blocked_members_);
   if (is_needed && member.has_data) update(open_groups_[group_index].waiting_members);
   if (phase == Phase::kFolding) count(open_groups_[group_index].folding_count, true);
   const auto group = open_groups_.find(group_index);
@@ -247,7 +248,8 @@ void PartialLedger::DiscardDependents(uint64_t partial_id) {
 
 bool PartialLedger::IsReadable(uint64_t partial_id) const {
   const PartialEntry& partial = partials_.at(partial_id);
-  bool is_readable = partial.IsAtMaster() && partial.is_verified;
+  bool is_readable =
+      partial.IsAtMaster() && partial.is_verified && blocked_members_.Intersect(partial.members).empty();
   partial.basis_units.ForEach([&](uint64_t unit_id) { is_readable = is_readable && IsReadable(unit_id); });
   return is_readable;
 }

@@ -53,7 +53,7 @@ class PartialLedger {
   // Gives up a running fold, a partial, or the partial of a chunk.
   void DiscardUnit(uint64_t unit_id);
   bool HasUnit(uint64_t unit_id) const;
-  // Whether that partial and its basis are at the master, and verified.
+  // Whether that partial and its basis are at the master, verified, and without a blocked member.
   bool IsReadable(uint64_t partial_id) const;
   // Discards the partials with statistics that have members of the group, if it has others besides.
   void ReopenGroup(uint64_t group_index);
@@ -110,7 +110,7 @@ class PartialLedger {
   std::map<uint64_t, PartialEntry> partials_;
   std::map<uint64_t, FoldPlan> running_folds_;
   std::unordered_map<uint64_t, uint64_t> chunk_partial_ids_;
-  RangeSet pending_members_, changed_members_, changed_groups_;
+  RangeSet pending_members_, blocked_members_, changed_members_, changed_groups_;
   RangeSet unverified_counted_members_, unverified_folding_members_;
   uint64_t outstanding_count_ = 0;
   SummaryProgress progress_;

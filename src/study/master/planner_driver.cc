@@ -1,10 +1,16 @@
 #include "study/master/planner_driver.h"
 
+#include "datatype/packed_value.h"
 #include "study/folds/study_folds.h"
+#include "study/planner/finality_planner.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
 namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+// The search for final results takes at most one part in this many of the planner's time.
+constexpr int kSearchTimeRatio = 20;
 
 // It takes the place of a StudyInputKind. No worker gets such an input.
 constexpr uint8_t kWithheldInputKind = 0xff;
@@ -41,6 +47,8 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   if (input.stored_state) log_reader_.ReplayLog(*input.stored_state);
   log_reader_.FollowLog(input.commit_position);
   planner_.UpdateStates();
+  std::optional<FinalityRecord> applied_commands =
+      ApplyCommands(planner_, input.commands, log_reader_.is_job_changed());
   for (const BlobId& blob : input.lost_blobs) {
     const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
     if (const auto field_index =
@@ -56,7 +64,7 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   planner_.ApplySurvey(std::move(input.survey));
   check_references_.Update(input.expects_checks, min_capacity);
 
-  PlannerStepOutput output{planner_.PlanUnits(input.now)};
+  PlannerStepOutput output{planner_.PlanUnits(input.now), std::move(applied_commands)};
   if (input.stored_state) {
     output.plan.withdrawn_units.Insert(log_reader_.discarded_units());
     output.releases = log_reader_.TakeLoggedReleases();
@@ -70,11 +78,23 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   output.pinned_units = check_references_.ListPinnedUnits();
   output.is_finished = planner_.IsFinished();
   if (!output.is_finished) output.stop_reason = planner_.GetStopReason();
-  // The search for provisional members visits every row, and changes nothing that MakeInput reads.
+  // The search for final results visits every row, and changes nothing that MakeInput reads.
   lock.unlock();
-  output.progress =
-      progress_meter_.Measure(planner_, log_reader_, output.is_finished || !output.stop_reason.empty());
+  AddProgress(output);
   return output;
+}
+
+void PlannerDriver::AddProgress(PlannerStepOutput& output) {
+  const bool is_due = output.is_finished || !output.stop_reason.empty() || output.applied_commands;
+  const TimePoint start_time = GetMonotonicTime();
+  if (!is_due && start_time < next_progress_time_) return;
+  next_progress_time_ = start_time + kProgressInterval;
+  if (is_due || start_time >= next_search_time_) {
+    output.final_results = FinalizeResults(planner_);
+    saved_counts_ = CountSavedMembers(planner_);
+    next_search_time_ = start_time + kSearchTimeRatio * (GetMonotonicTime() - start_time);
+  }
+  output.progress = MeasureProgress(planner_, log_reader_, saved_counts_);
 }
 
 RangeSet PlannerDriver::ListUnitsWithoutBlobs() const {
@@ -165,22 +185,31 @@ void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
   const std::optional<MemberId> member = planner_.FindMember(unit_id);
   if (!member) return MakeFoldInput(unit_id, lock, output);
   try {
-    ResolveClass(*member);
+    if (!planner_.HasRepetition(*member)) ResolveClass(*member);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kInvalidArgument) throw;
     return PackWithholdingReason(error.what(), output);
   }
   const InputLocations locations =
       reference_inputs != nullptr ? *reference_inputs : LocateInputs(planner_, log_reader_, *member);
+  std::optional<StudyLogReader::ResultLocation> saved_location;
+  if (planner_.IsRestoration(unit_id) &&
+      !study_.stages[member->stage_index].job.definition.discards_standard_output)
+    saved_location = log_reader_.LocateResult(planner_.members().GetMember(*member).unit_id);
   lock.unlock();
   const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
     const auto location = locations.upstream_results.find({stage_index, static_cast<uint32_t>(index)});
     if (location == locations.upstream_results.end()) return std::nullopt;
     return ReadResult(location->second);
   };
-  PackStageInput(
-      input_builder_.BuildInput(member->stage_index, member->index, locations.row_indices, read_upstream),
-      output);
+  StageInput input =
+      input_builder_.BuildInput(member->stage_index, member->index, locations.row_indices, read_upstream);
+  if (saved_location) {
+    const UpstreamResult result = ReadResult(*saved_location);
+    input.saved_standard_output =
+        result.bytes.Slice(LocateField(result.type, result.bytes, kStandardOutputField).bytes);
+  }
+  PackStageInput(input, output);
 }
 
 std::string PlannerDriver::GetWithholdingReason(ByteView input) {

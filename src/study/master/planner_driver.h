@@ -18,6 +18,7 @@ using RowPriorities = std::map<std::string, std::map<int32_t, RangeSet>>;
 struct PlannerStepInput {
   std::shared_ptr<const LogState> stored_state;  // Only in the first step: the state at the master's start.
   uint64_t commit_position = 0;
+  CommandStamp commands;  // Those before commit_position.
   TimePoint now;
   SiteSurvey survey;
   std::vector<BlobId> lost_blobs;
@@ -28,6 +29,7 @@ struct PlannerStepInput {
 
 struct PlannerStepOutput {
   StudyPlan plan;
+  std::optional<FinalityRecord> applied_commands, final_results;  // Log them before and after the plan.
   PlacementUpdate placements;
   // The members of the units that earlier steps have not named, up to the last added one.
   std::vector<std::optional<MemberId>> new_members;
@@ -60,6 +62,8 @@ class PlannerDriver {
   // Such a member gets the default class, and fails.
   UnitClass ComputeDeclaredClass(MemberId member);
   RangeSet ListUnitsWithoutBlobs() const;
+  // Adds the final results and the progress, if they are due.
+  void AddProgress(PlannerStepOutput& output);
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
   void MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output);
 
@@ -75,7 +79,8 @@ class PlannerDriver {
   CheckReferences check_references_;
   RowPriorities priorities_;
   uint64_t named_unit_count_ = 0;
-  ProgressMeter progress_meter_;
+  TimePoint next_progress_time_, next_search_time_;
+  std::vector<uint64_t> saved_counts_;  // By stage, as of the latest search.
   LocatedResultReader class_result_reader_{log_reader_.directory()};
 
   // ---- Of the thread that makes inputs. ----

@@ -3,14 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "study/planner/provisional_members.h"
-
 namespace metacomm {
 namespace {
-
-constexpr Duration kProgressInterval = 100ms;
-// The search for provisional members takes at most one part in this many of the planner's time.
-constexpr int kSearchTimeRatio = 20;
 
 std::string DescribeStageWait(const StudyPlanner& planner, uint32_t stage_index) {
   const MemberTracker& members = planner.members();
@@ -74,38 +68,26 @@ std::optional<double> EstimateStageSeconds(const StudyGraph& graph,
 
 }  // namespace
 
-std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
-                                                  const StudyLogReader& log_reader, bool is_final) {
-  const TimePoint start_time = GetMonotonicTime();
-  if (!is_final && start_time < next_time_) return {};
-  next_time_ = start_time + kProgressInterval;
+std::vector<uint64_t> CountSavedMembers(const StudyPlanner& planner) {
+  const StudyGraph& graph = planner.graph();
+  std::vector<uint64_t> counts(graph.stage_count());
+  planner.final_results().final_units.ForEach([&](uint64_t unit_id) {
+    if (const std::optional<MemberId> member = planner.FindMember(unit_id)) ++counts[member->stage_index];
+  });
+  return counts;
+}
+
+std::vector<StageProgress> MeasureProgress(const StudyPlanner& planner, const StudyLogReader& log_reader,
+                                           const std::vector<uint64_t>& saved_counts) {
   const StudyGraph& graph = planner.graph();
   const MemberTracker& members = planner.members();
-  if (is_final || start_time >= next_search_time_) {
-    const std::vector<std::vector<bool>> is_provisional = FindProvisionalMembers(planner);
-    saved_counts_.assign(graph.stage_count(), 0);
-    for (uint32_t stage_index = 0; stage_index < graph.stage_count(); ++stage_index) {
-      for (uint32_t index = 0; index < is_provisional[stage_index].size(); ++index) {
-        if (!is_provisional[stage_index][index] &&
-            members.GetMember({stage_index, index}).state == MemberState::kCommitted)
-          ++saved_counts_[stage_index];
-      }
-    }
-    next_search_time_ = start_time + kSearchTimeRatio * (GetMonotonicTime() - start_time);
-  }
   std::vector<StageProgress> progress(graph.stage_count());
-  std::vector<bool> may_be_provisional(graph.stage_count());
   for (uint32_t index = 0; index < graph.stage_count(); ++index) {
     const StageNode& node = graph.GetNode(index);
-    may_be_provisional[index] =
-        node.has_temporary_field ||
-        std::ranges::any_of(node.upstream_stages, [&](uint32_t upstream_index) -> bool {
-          return may_be_provisional[upstream_index];
-        });
     const auto count_members = [&](MemberState state) { return members.CountMembers(index, state); };
     const uint64_t committed_count = count_members(MemberState::kCommitted);
     const uint64_t saved_count =
-        may_be_provisional[index] ? std::min(saved_counts_[index], committed_count) : committed_count;
+        node.may_be_provisional ? std::min(saved_counts[index], committed_count) : committed_count;
     StageStatus& status = progress[index].status;
     status = {.name = graph.GetStage(index).name,
               .row_count = graph.GetStage(index).unit_count(),

@@ -12,17 +12,11 @@ struct StageProgress {
   bool is_slowed_by_stores = false;
 };
 
-class ProgressMeter {
- public:
-  // Returns nothing soon after the previous call, unless `is_final`. Counting the provisional members takes
-  // time in proportion to the study, so it is repeated less often.
-  std::vector<StageProgress> Measure(const StudyPlanner& planner, const StudyLogReader& log_reader,
-                                     bool is_final);
-
- private:
-  TimePoint next_time_, next_search_time_;
-  std::vector<uint64_t> saved_counts_;  // By stage, as of the latest search.
-};
+// Returns the number of each stage's final results. It visits each of them.
+std::vector<uint64_t> CountSavedMembers(const StudyPlanner& planner);
+// `saved_counts` may be of an earlier step.
+std::vector<StageProgress> MeasureProgress(const StudyPlanner& planner, const StudyLogReader& log_reader,
+                                           const std::vector<uint64_t>& saved_counts);
 
 // Sets the stages, the counts of units and the estimate of `status`. `running_counts` are by stage.
 void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>& progress,

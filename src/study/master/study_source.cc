@@ -51,6 +51,9 @@ void StudySource::HandleCommit() {
   for (; !pending_openings_.empty() && pending_openings_.front().sequence <= position;
        pending_openings_.pop_front())
     master_.open_units(open_unit_count_ = pending_openings_.front().unit_count);
+  for (; !pending_progress_.empty() && pending_progress_.front().sequence <= position;
+       pending_progress_.pop_front())
+    progress_ = std::move(pending_progress_.front().stages);
   if (position > step_position_) StartStep();
 }
 
@@ -83,10 +86,13 @@ void StudySource::StartStep() {
   const uint64_t position = master_.log.commit_point().position;
   if (is_closed_ || (stored_state_ && (!master_.log.IsVerified() || position < stored_state_->end_position)))
     return;
+  // The step's CommandStamp has that discard.
+  if (master_.log.state().discard_position >= position) return;
   needs_step_ = is_step_running_;
   if (std::exchange(is_step_running_, true)) return;
   PlannerStepInput input{.stored_state = std::exchange(stored_state_, nullptr),
                          .commit_position = step_position_ = position,
+                         .commands = master_.log.state().GetCommandStamp(),
                          .now = master_.loop.GetTime(),
                          .lost_blobs = std::exchange(lost_blobs_, {})};
   if (const SteeringState& steering = master_.log.state().steering;
@@ -118,15 +124,37 @@ void StudySource::ReleaseBlobs(BlobReleases releases, const RangeSet& pinned_uni
   }
 }
 
+void StudySource::LogPlan(const PlannerStepOutput& output) {
+  const StudyPlan& plan = output.plan;
+  const auto log_finality = [&](const std::optional<FinalityRecord>& record) {
+    if (record) finality_sequence_ = master_.log.AppendFinality(*record);
+  };
+  METACOMM_CHECK(plan.first_unit_id == master_.log.state().job.value().unit_count);
+  log_finality(output.applied_commands);
+  log_finality(plan.restorations);
+  if (const RangeSet units = master_.log.state().final_results.final_units.Intersect(plan.withdrawn_units);
+      !units.empty()) {
+    const MemberId member = units.front() < members_.size()
+                                ? members_[units.front()]
+                                : output.new_members.at(units.front() - members_.size()).value_or(MemberId());
+    RefuseRun(
+        fmt::format("{} saved results, such as row {} of stage {}, do not have the study's current inputs, "
+                    "and no command "
+                    "covers them; to compute them again, repeat the command with --accept-changes",
+                    units.size(), member.index, graph_.GetStage(member.stage_index).name));
+  }
+  if (!plan.withdrawn_units.empty()) master_.node.WithdrawUnits(plan.withdrawn_units);
+  if (!plan.record.units.empty() || !plan.record.releases.empty()) {
+    master_.log.AppendAddition({AdditionKind::kIndependent, plan.first_unit_id,
+                                plan.first_unit_id + plan.record.units.size(), Serialize(plan.record)});
+  }
+  log_finality(output.final_results);
+}
+
 void StudySource::ApplyPlan(PlannerStepOutput& output) {
   const StudyPlan& plan = output.plan;
   const uint64_t unit_count = plan.first_unit_id + plan.record.units.size();
-  METACOMM_CHECK(plan.first_unit_id == master_.log.state().job.value().unit_count);
-  if (!plan.withdrawn_units.empty()) master_.node.WithdrawUnits(plan.withdrawn_units);
-  if (!plan.record.units.empty() || !plan.record.releases.empty()) {
-    master_.log.AppendAddition(
-        {AdditionKind::kIndependent, plan.first_unit_id, unit_count, Serialize(plan.record)});
-  }
+  LogPlan(output);
   if (!plan.withdrawn_units.empty()) master_.store.ReleaseUnits(plan.withdrawn_units, std::nullopt);
   ReleaseBlobs(std::move(output.releases), output.pinned_units);
   if (output.units_without_blobs) master_.store.ScanEarlierResults(*output.units_without_blobs);
@@ -155,7 +183,7 @@ void StudySource::FinishStep(PlannerStepOutput output) {
   ApplyPlan(output);
   adapter_.ApplyPlacements(std::move(output.placements));
   PruneStageUnits();
-  if (!output.progress.empty()) progress_ = std::move(output.progress);
+  if (!output.progress.empty()) pending_progress_.push_back({finality_sequence_, std::move(output.progress)});
   const LogState& state = master_.log.state();
   // Neither a discard nor a retry is on its way to the planner.
   const bool is_current = output.plan.empty() && state.discard_position < step_position_ &&
@@ -165,8 +193,8 @@ void StudySource::FinishStep(PlannerStepOutput output) {
       is_current && !output.stop_reason.empty() ? std::optional(stop_time_.value_or(now)) : std::nullopt;
   if (stop_time_ && now >= *stop_time_ + kStopDelay)
     throw RunStopped(JobState::kFailed, ErrorCode::kSystem, output.stop_reason);
-  is_closed_ =
-      is_current && output.is_finished && master_.log.commit_point().position >= state.addition_position;
+  is_closed_ = is_current && output.is_finished &&
+               master_.log.commit_point().position >= std::max(state.addition_position, finality_sequence_);
   // The scheduler learns of the changes.
   master_.open_units(open_unit_count_);
   if (output.plan.has_more_work || needs_step_) StartStep();

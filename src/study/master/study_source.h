@@ -33,12 +33,18 @@ class StudySource final : public UnitSource {
     uint64_t unit_count = 0;
   };
 
+  struct PendingProgress {
+    uint64_t sequence = 0;
+    std::vector<StageProgress> stages;
+  };
+
   void CheckStudyFile();
   void StartStep();
   void DescribeSites(PlannerStepInput& input);
   void FinishStep(PlannerStepOutput output);
   // Also those that have waited for units that are no longer pinned.
   void ReleaseBlobs(BlobReleases releases, const RangeSet& pinned_units);
+  void LogPlan(const PlannerStepOutput& output);
   void ApplyPlan(PlannerStepOutput& output);
   void PruneStageUnits();
 
@@ -64,6 +70,8 @@ class StudySource final : public UnitSource {
   std::vector<RangeSet> stage_units_;  // By stage. They may have units that have ended.
   size_t pruned_unit_count_ = 0;       // Of members_, when those were last removed.
   std::vector<StageProgress> progress_;
+  std::deque<PendingProgress> pending_progress_;  // Readers lack some of its saved rows until that commit.
+  uint64_t finality_sequence_ = 0;                // The end of the latest FinalityRecord.
   std::vector<CheckedStage> checked_stages_;
   BlobReleases deferred_releases_;
   std::optional<TimePoint> stop_time_;  // Since which the planner has seen no way to go on.

@@ -14,12 +14,6 @@ uint64_t ExtendHash(uint64_t hash, uint64_t value) {
   return ComputeChecksum(bytes, hash);
 }
 
-uint64_t ComputeResultDigest(const ResultFacts& facts) {
-  uint64_t digest = 0;
-  for (const ResultFacts::Field& field : facts.fields) digest = ExtendHash(digest, field.digest);
-  return digest;
-}
-
 bool PassesCellConditions(const std::vector<StudyCondition>& conditions, const MemberTable& table,
                           uint32_t row_index) {
   return std::ranges::all_of(conditions, [&](const StudyCondition& condition) {
@@ -52,7 +46,7 @@ void MemberTracker::InitializeStage(uint32_t stage_index) {
   if (definition.group_column) stage.verdict_counts.resize(member_count);
   stage.digests.resize(definition.fields.size());
   for (const uint32_t field_index : node.referenced_fields) stage.digests[field_index].resize(member_count);
-  if (node.has_site_field) stage.result_digests.resize(member_count);
+  if (!node.stored_fields.empty()) stage.result_digests.resize(member_count);
   stage.condition_outcomes.resize(node.tested_conditions.size());
   for (auto& outcomes : stage.condition_outcomes) outcomes.resize(member_count);
   stage.ranked_keys.resize(node.ranked_operands.size());
@@ -104,6 +98,16 @@ void MemberTracker::SetUnit(MemberId id, uint32_t unit_id, uint64_t input_hash) 
   MarkMember(id, true);
 }
 
+uint64_t MemberTracker::ComputeResultDigest(uint32_t stage_index, const ResultFacts& facts) const {
+  uint64_t digest = 0;
+  for (uint32_t index = 0; index < facts.fields.size(); ++index) {
+    if (graph_.study().GetField({stage_index, index}).store != StageField::Store::kTemporary ||
+        !stages_[stage_index].digests[index].empty())
+      digest = ExtendHash(digest, facts.fields[index].digest);
+  }
+  return digest;
+}
+
 void MemberTracker::SetResult(MemberId id, const ResultFacts& facts) {
   Stage& stage = stages_[id.stage_index];
   stage.members[id.index].outcome = Member::Outcome::kResult;
@@ -120,7 +124,8 @@ void MemberTracker::SetResult(MemberId id, const ResultFacts& facts) {
   for (size_t slot = 0; slot < stage.ranked_keys.size(); ++slot)
     has_changed |=
         std::exchange(stage.ranked_keys[slot][id.index], facts.ranked_keys[slot]) != facts.ranked_keys[slot];
-  if (!stage.result_digests.empty()) stage.result_digests[id.index] = ComputeResultDigest(facts);
+  if (!stage.result_digests.empty())
+    stage.result_digests[id.index] = ComputeResultDigest(id.stage_index, facts);
   if (has_changed) stage.flags[id.index].has_new_facts = true;
   MarkMember(id, true);
 }
@@ -131,7 +136,8 @@ void MemberTracker::SetFailure(MemberId id) {
 }
 
 bool MemberTracker::HasSameFields(MemberId member, const ResultFacts& facts) const {
-  return stages_[member.stage_index].result_digests.at(member.index) == ComputeResultDigest(facts);
+  return stages_[member.stage_index].result_digests.at(member.index) ==
+         ComputeResultDigest(member.stage_index, facts);
 }
 
 Verdict MemberTracker::GetSourceVerdict(MemberId source) const {
@@ -187,15 +193,28 @@ void MemberTracker::ReadCandidate(StageRowId row, SelectionCandidate& candidate)
   }
 }
 
-Verdict MemberTracker::ComputeRowVerdict(StageRowId row) const {
-  const RowSelector* selector = stages_[row.stage_index].selector.get();
-  Verdict verdict = selector != nullptr ? selector->GetVerdict(row.index) : TestConditions(row);
+Verdict MemberTracker::TestReferences(StageRowId row, bool are_inputs) const {
+  Verdict verdict = Verdict::kPass;
   for (const StageReference& reference : graph_.GetStage(row.stage_index).references) {
-    if (!reference.field) continue;
+    if (!reference.field || reference.IsInput() != are_inputs) continue;
     const Verdict input = GetSourceVerdict(graph_.GetSource(row, reference.field->stage_index));
     if (input != Verdict::kSkip || !reference.is_optional) verdict = CombineVerdicts(verdict, input);
   }
   return verdict;
+}
+
+// The rows of a group have the same resources.
+Verdict MemberTracker::TestResources(MemberId member) const {
+  const StageDefinition& stage = graph_.GetStage(member.stage_index);
+  return TestReferences(
+      {member.stage_index, stage.group_column ? stage.groups.GetRows(member.index).front() : member.index},
+      false);
+}
+
+Verdict MemberTracker::ComputeRowVerdict(StageRowId row) const {
+  const RowSelector* selector = stages_[row.stage_index].selector.get();
+  return CombineVerdicts(selector != nullptr ? selector->GetVerdict(row.index) : TestConditions(row),
+                         TestReferences(row, true));
 }
 
 Verdict MemberTracker::ComputeMemberVerdict(MemberId member) const {
@@ -219,14 +238,14 @@ std::vector<uint32_t> MemberTracker::ListPassingRows(MemberId member) const {
   return row_indices;
 }
 
-uint64_t MemberTracker::ComputeInputHash(MemberId member) const {
+uint64_t MemberTracker::HashInputs(MemberId member, bool includes_resources) const {
   const StageDefinition& stage = graph_.GetStage(member.stage_index);
   uint64_t hash = stage.group_column ? stage.ComputeUnitChecksum(member.index, ListPassingRows(member))
                                      : stage.ComputeUnitChecksum(member.index);
   graph_.ForEachRow(member, [&](StageRowId row) {
     if (GetRowVerdict(row) != Verdict::kPass) return;
     for (const StageReference& reference : stage.references) {
-      if (!reference.field) continue;
+      if (!reference.field || !(reference.IsInput() || includes_resources)) continue;
       const MemberId source = graph_.GetSource(row, reference.field->stage_index);
       const auto& digests = stages_[source.stage_index].digests[reference.field->field_index];
       hash = GetSourceVerdict(source) == Verdict::kPass ? ExtendHash(hash, digests[source.index])
@@ -234,6 +253,12 @@ uint64_t MemberTracker::ComputeInputHash(MemberId member) const {
     }
   });
   return hash;
+}
+
+// Release 0.5.0 has also hashed the fields that only resources have.
+bool MemberTracker::HasCurrentInputs(MemberId member) const {
+  const uint64_t hash = GetMember(member).input_hash;
+  return hash == HashInputs(member, false) || hash == HashInputs(member, true);
 }
 
 void MemberTracker::UpdateRows(uint32_t stage_index, Changes& changes) {
@@ -264,11 +289,14 @@ void MemberTracker::UpdateMember(MemberId id, Changes& changes) {
   Stage& stage = stages_[id.stage_index];
   Member& member = stage.members[id.index];
   const MemberFlags flags = std::exchange(stage.flags[id.index], {});
-  const Verdict verdict = ComputeMemberVerdict(id);
+  Verdict verdict = ComputeMemberVerdict(id);
+  const bool is_current = member.unit_id != kNoUnit && verdict == Verdict::kPass && HasCurrentInputs(id);
+  const bool keeps_outcome = member.outcome != Member::Outcome::kNone &&
+                             (is_current || verdict == Verdict::kWait || verdict == Verdict::kBlock);
+  // Only a member that has yet to run needs its resources.
+  if (!keeps_outcome) verdict = CombineVerdicts(verdict, TestResources(id));
   const bool is_obsolete =
-      member.unit_id != kNoUnit &&
-      (verdict == Verdict::kPass ? member.input_hash != ComputeInputHash(id)
-                                 : verdict == Verdict::kSkip || member.outcome == Member::Outcome::kNone);
+      member.unit_id != kNoUnit && !keeps_outcome && !(is_current && verdict == Verdict::kPass);
   if (is_obsolete) {
     changes.obsolete_units.emplace_back(id, std::exchange(member.unit_id, kNoUnit));
     member.outcome = Member::Outcome::kNone;

@@ -68,9 +68,9 @@ class MemberTracker {
   }
   // Returns the rows that take part in a member that is ready or has an outcome.
   std::vector<uint32_t> ListPassingRows(MemberId member) const;
-  // Covers the definition, the cells and the upstream fields of such a member.
-  uint64_t ComputeInputHash(MemberId member) const;
-  // For a committed member of a stage with a `site` field.
+  // The identity of such a member: its stage's checksum, and the cells and upstream fields that it receives.
+  uint64_t ComputeInputHash(MemberId member) const { return HashInputs(member, false); }
+  // For a committed member of a stage with a stored field. A temporary field that nothing reads may differ.
   bool HasSameFields(MemberId member, const ResultFacts& facts) const;
   Verdict TestSummaryConditions(size_t summary_index, uint32_t member_index) const;
   // Whether a condition on a column skips the row.
@@ -100,7 +100,7 @@ class MemberTracker {
     std::vector<uint32_t> dirty_rows, dirty_members;
     // The facts of the latest results, each by member. Only referenced fields have digests.
     std::vector<std::vector<uint64_t>> digests;
-    std::vector<uint64_t> result_digests;  // Only with a `site` field.
+    std::vector<uint64_t> result_digests;  // Only with a stored field.
     std::vector<std::vector<bool>> condition_outcomes;
     std::vector<std::vector<long double>> ranked_keys;
   };
@@ -114,6 +114,11 @@ class MemberTracker {
                               const std::vector<uint32_t>& slots) const;
   Verdict TestConditions(StageRowId row) const;
   void ReadCandidate(StageRowId row, SelectionCandidate& candidate) const;
+  Verdict TestReferences(StageRowId row, bool are_inputs) const;
+  Verdict TestResources(MemberId member) const;
+  uint64_t HashInputs(MemberId member, bool includes_resources) const;
+  bool HasCurrentInputs(MemberId member) const;
+  uint64_t ComputeResultDigest(uint32_t stage_index, const ResultFacts& facts) const;
   Verdict ComputeRowVerdict(StageRowId row) const;
   Verdict ComputeMemberVerdict(MemberId member) const;
   void UpdateRows(uint32_t stage_index, Changes& changes);

@@ -13,18 +13,22 @@ namespace {
 
 constexpr const char* kPlannerIndexFile = "/planner_index";
 // Increment it when the contents of a block or the result of ReadResultFacts change.
-constexpr uint32_t kPlannerIndexVersion = 1;
+constexpr uint32_t kPlannerIndexVersion = 2;
 // A block is also due after this many times its size of the log, which may have large results.
 constexpr uint64_t kLogSizeRatio = 32;
 
 uint64_t ComputeIndexKey(const StudyDefinition& study, const LogState& state) {
+  // The attributes lack the references of resources, which ReadResultFacts reads too.
+  uint64_t study_key = ComputeChecksum(AsBytes(FormatStudyAttributes(study)));
+  for (const StageDefinition& stage : study.stages)
+    study_key = ComputeChecksum(Serialize(stage.references), study_key);
   // Ranked keys are stored in the format of this processor. A gap may replace records without changing the
   // hashes after it.
   return ComputeChecksum(
       Serialize(std::vector<uint64_t>{kPlannerIndexVersion, LDBL_MANT_DIG, sizeof(long double),
                                       std::endian::native == std::endian::big ? 1U : 0U, state.run_id,
                                       state.gap_count}),
-      ComputeChecksum(AsBytes(FormatStudyAttributes(study))));
+      study_key);
 }
 
 void WriteFacts(const ResultFacts& facts, ByteWriter& writer) {

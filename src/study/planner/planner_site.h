@@ -10,7 +10,10 @@ struct PlannerSite {
   enum class Contact : uint8_t {
     kReachable,
     kSilent,  // Its data is expected back, so readers wait.
-    kLost,    // Its data is computed again where it is needed. It may still return.
+    // It has been silent for so long that its work is repeated elsewhere. It is still expected back, so it
+    // stops no run.
+    kSuspected,
+    kLost,  // It is abandoned, or has been silent for site_autonomy. It may still return.
   };
 
   Contact contact = Contact::kSilent;
@@ -21,6 +24,11 @@ struct PlannerSite {
   bool has_usable_workers = true;        // Otherwise they are yet to start, or between two allocations.
   std::string refused_field;             // With has_refused_write.
   bool operator==(const PlannerSite&) const = default;
+
+  // Whether its data is computed again where it is needed.
+  bool IsGivenUp() const { return contact == Contact::kSuspected || contact == Contact::kLost; }
+  bool IsAwaited() const { return contact == Contact::kSilent || contact == Contact::kSuspected; }
+  bool TakesUnits() const { return !IsGivenUp() && worker_count > 0; }
 };
 
 }  // namespace metacomm

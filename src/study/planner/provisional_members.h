@@ -4,9 +4,15 @@
 
 namespace metacomm {
 
-// Returns, by stage and member, whether the planner may still replace the member's outcome without a user's
-// command (docs/internals/planner.md). Without such a command, the set only shrinks. It takes time in
+using MemberMask = std::vector<std::vector<bool>>;  // By stage, then by member.
+
+// Returns the members whose outcome the planner may still replace without a user's command
+// (docs/internals/planner.md). Without such a command, the set only shrinks. Both functions take time in
 // proportion to the study.
-std::vector<std::vector<bool>> FindProvisionalMembers(const StudyPlanner& planner);
+MemberMask FindProvisionalMembers(const StudyPlanner& planner);
+
+// Returns the members, also final ones, that may be replaced because of the discard of these units. With
+// null, any unfinished work counts as such a cause.
+MemberMask FindCoveredMembers(const StudyPlanner& planner, const RangeSet* discarded_units);
 
 }  // namespace metacomm

@@ -6,7 +6,6 @@
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
 #include "store/stored_field.h"
-#include "table/output/output_declaration.h"
 
 namespace metacomm {
 namespace {
@@ -45,10 +44,8 @@ ResultFacts ReadResultFacts(const StudyGraph& graph, MemberId member, const Type
   const std::vector<StoredField> stored_fields = ListStoredFields(*type, packed);
   for (uint32_t index = 0; index < stage.fields.size(); ++index) {
     const StageField& field = stage.fields[index];
-    // A restoration compares all declared outputs. The standard output often has times.
-    if (field.store == StageField::Store::kMaster && std::ranges::count(node.referenced_fields, index) == 0 &&
-        (!node.has_site_field || field.name == kStandardOutputField))
-      continue;
+    // A restoration compares the other fields too.
+    if (node.stored_fields.empty() && std::ranges::count(node.referenced_fields, index) == 0) continue;
     ResultFacts::Field& field_facts = facts.fields[index];
     if (!field.file_field_name.empty()) field_facts.digest = ComputeNameDigest(stage, member.index);
     for (const std::string* name : {&field.name, &field.file_field_name}) {

@@ -36,6 +36,7 @@ SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now
       survey.slot_count += record.load.running_count + record.load.idle_count;
     } else {
       if (!is_lost && now - contact_times_[index] >= job_.reissue_timeout) survey.overdue_sites.insert(index);
+      if (now - contact_times_[index] >= job_.site_autonomy) survey.expired_sites.insert(index);
       survey.stranded_units.Insert(record.leases.units());
       has_silent_site |= !is_lost;
     }

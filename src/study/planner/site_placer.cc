@@ -86,7 +86,7 @@ std::optional<SiteIndex> SitePlacer::FindLeastLoadedSite(uint32_t stage_index,
   std::optional<std::tuple<bool, bool, uint64_t, double, SiteIndex>> best;
   for (size_t index = 0; index < sites_.size(); ++index) {
     const PlannerSite& site = sites_[index];
-    if (site.contact == PlannerSite::Contact::kLost || site.worker_count == 0) continue;
+    if (!site.TakesUnits()) continue;
     const bool has_load = index < loads_.size() && !loads_[index].stage_counts.empty();
     const uint64_t missing_size = budget.GetMissingSize(
         stage_index, index, (has_load ? loads_[index].stage_counts[stage_index] : 0) + 1);

@@ -14,6 +14,7 @@ namespace metacomm {
 struct SiteSurvey {
   std::vector<PlannerSite> sites;
   std::set<SiteIndex> overdue_sites;  // Silent for reissue_timeout.
+  std::set<SiteIndex> expired_sites;  // Silent for site_autonomy.
   uint64_t slot_count = 0;            // The units that the reachable sites run, and their idle workers.
   bool has_started_units = true;      // At a reachable site.
   RangeSet stranded_units;            // See StudyPlanner::SetSites.

@@ -52,6 +52,11 @@ void StoredDataTracker::RemoveBlob(MemberId member, uint32_t field_index, Blob::
   stage.field_sizes[field_index] -= blob.size;
 }
 
+void StoredDataTracker::MarkAvailable(MemberId member) {
+  for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields)
+    stages_[member.stage_index].blobs[field_index][member.index].is_unavailable = false;
+}
+
 void StoredDataTracker::CheckRelease(MemberId member, uint32_t field_index) {
   const Blob& blob = GetBlob(member, field_index);
   if (blob.holder_count == 0 && blob.state == Blob::State::kPresent &&

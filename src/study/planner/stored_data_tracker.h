@@ -18,6 +18,7 @@ class StoredDataTracker {
     uint32_t demand_count = 0;  // Of those, the ones with kDemand.
     SiteIndex site = 0;
     State state = State::kNone;
+    bool is_unavailable = false;  // It is present, but its store does not deliver it.
   };
   enum class Hold : uint8_t {
     kNone,
@@ -36,6 +37,11 @@ class StoredDataTracker {
   void RemoveResult(MemberId member);
   // `state` is kReleased or kLost. It has no effect unless the blob is present.
   void RemoveBlob(MemberId member, uint32_t field_index, Blob::State state);
+  void MarkUnavailable(MemberId member, uint32_t field_index) {
+    stages_[member.stage_index].blobs[field_index][member.index].is_unavailable = true;
+  }
+  // Readers try the member's blobs again.
+  void MarkAvailable(MemberId member);
   void SetRowHold(StageRowId row, Hold hold);
   // For a summary of a stored field. It holds nothing at the start.
   void SetSummaryHold(size_t summary_index, uint32_t member_index, Hold hold);

@@ -86,9 +86,16 @@ void StudyGraph::AddStage(uint32_t stage_index) {
   }
   for (uint32_t field_index = 0; field_index < stage.fields.size(); ++field_index) {
     if (stage.fields[field_index].store != kMaster) node.stored_fields.push_back(field_index);
-    node.has_site_field |= stage.fields[field_index].store == kSite;
     node.has_temporary_field |= stage.fields[field_index].store == kTemporary;
   }
+  node.may_be_provisional =
+      node.has_temporary_field || std::ranges::any_of(node.upstream_stages, [&](uint32_t index) {
+        return nodes_[index].may_be_provisional;
+      });
+}
+
+bool StudyGraph::HasTemporaryField() const {
+  return std::ranges::any_of(nodes_, &StageNode::has_temporary_field);
 }
 
 void StudyGraph::AddSummary(const StudySummary& summary) {

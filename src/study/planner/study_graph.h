@@ -35,7 +35,8 @@ struct StageNode {
   std::vector<uint32_t> condition_slots, operand_slots;
   std::vector<uint32_t> stored_fields;  // Its fields that are not at the master.
   std::vector<FieldId> stored_inputs;   // The stored fields that it references.
-  bool has_site_field = false, has_temporary_field = false;
+  bool has_temporary_field = false;
+  bool may_be_provisional = false;  // It, or a stage that it derives from, has a temporary field.
   bool reads_temporary_data = false;
   // A reader needs the stored fields of several of its members at once, or selects among them.
   bool is_read_in_groups = false;
@@ -55,6 +56,7 @@ class StudyGraph {
   uint32_t stage_count() const { return nodes_.size(); }
   const StageDefinition& GetStage(uint32_t stage_index) const { return study_.stages[stage_index]; }
   const StageNode& GetNode(uint32_t stage_index) const { return nodes_[stage_index]; }
+  bool HasTemporaryField() const;
   int GetFoldRank() const { return static_cast<int>(stage_count() * stage_count()) + 1; }
   // As StageNode::condition_slots.
   const std::vector<uint32_t>& GetSummarySlots(size_t summary_index) const {

@@ -31,6 +31,8 @@ void StudyLogReader::ReplayLog(const LogState& state) {
     HandleEntry(*entry);
   }
   planner_.FinishReplay(logged_unit_count_ = state.job ? state.job->unit_count : 0);
+  planner_.SetFinalResults(state.final_results);
+  planner_.DiscardUnits(discarded_units_);
 }
 
 FieldReleases StudyLogReader::ReplayAddition(uint64_t position, const SharedBytes& body,
@@ -81,7 +83,7 @@ void StudyLogReader::FollowLog(uint64_t end_position) {
   while (const std::optional<LogEntry> entry = scanner_->ReadEntry(end_position)) {
     const Record& record = entry->record;
     if (record.header.type == RecordType::kGeneration) {
-      planner_.RemoveUnits(
+      planner_.DiscardUnits(
           Deserialize<GenerationRecord>(record.body).discarded_units.Intersect({0, logged_unit_count_}));
     }
     HandleEntry(*entry);
@@ -93,7 +95,9 @@ void StudyLogReader::HandleEntry(const LogEntry& entry) {
   if (record.header.type == RecordType::kAddition) {
     logged_unit_count_ = Deserialize<AdditionRecord>(record.body).end_unit;
     index_->AddAddition(record);
+    is_job_changed_ = false;
   }
+  is_job_changed_ |= record.header.type == RecordType::kJob;
   if (!entry.units.empty()) ReadOutcomes(entry);
   if (index_->IsBlockDue(record.GetEndPosition())) WriteIndexBlock(record);
 }

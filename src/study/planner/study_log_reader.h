@@ -45,6 +45,9 @@ class StudyLogReader {
   // These two are of ReplayLog.
   BlobReleases TakeLoggedReleases() { return std::exchange(logged_releases_, {}); }
   const RangeSet& discarded_units() const { return discarded_units_; }  // Those that are not withdrawn.
+  // Whether a job record follows the last addition. Only a replay without a PlannerIndex finds every such
+  // one.
+  bool is_job_changed() const { return is_job_changed_; }
   // For a type of a result that has been read.
   const TypePtr& GetType(uint64_t type_id);
   uint64_t position() const { return scanner_->state().end_position; }
@@ -80,6 +83,7 @@ class StudyLogReader {
   std::vector<StageResults> stage_results_;
   BlobReleases logged_releases_;
   RangeSet discarded_units_;
+  bool is_job_changed_ = false;
 };
 
 // Reads results whose location is known, on any one thread.

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "export/selection.h"
+
 namespace metacomm {
 namespace {
 
@@ -181,6 +183,19 @@ void StudyPlanner::RemoveUnits(const RangeSet& units) {
   units.Intersect({0, unit_count()}).ForEach([&](uint64_t unit_id) { RemoveUnit(unit_id); });
 }
 
+void StudyPlanner::DiscardUnits(const RangeSet& units) {
+  RemoveUnits(units);
+  units.Intersect({0, unit_count()}).ForEach([&](uint64_t unit_id) {
+    const std::optional<MemberId> member = FindMember(unit_id);
+    if (!member || members_.GetMember(*member).unit_id == kNoUnit) discarded_units_.Insert(unit_id);
+  });
+}
+
+void StudyPlanner::ApplyFinalityRecord(const FinalityRecord& record) {
+  final_results_.ApplyRecord(record);
+  if (!record.reopened_units.empty()) ReviewRestorations();
+}
+
 // ---- States and holds. ----
 
 void StudyPlanner::UpdateHold(StageRowId row) {
@@ -188,7 +203,8 @@ void StudyPlanner::UpdateHold(StageRowId row) {
   using enum StoredDataTracker::Hold;
   const MemberState state = members_.GetMember(member).state;
   const Verdict verdict = members_.GetRowVerdict(row);
-  if (verdict == Verdict::kSkip || (state == MemberState::kCommitted && !HasRepetition(member)))
+  if (verdict == Verdict::kSkip || state == MemberState::kSkipped ||
+      (state == MemberState::kCommitted && !HasRepetition(member)))
     return data_.SetRowHold(row, kNone);
   const bool is_stopped =
       verdict == Verdict::kBlock || state == MemberState::kFailed || state == MemberState::kBlocked;
@@ -226,11 +242,11 @@ void StudyPlanner::UpdateStates() {
 
 StudyPlanner::Availability StudyPlanner::GetAvailability(MemberId member, uint32_t field_index) const {
   const StoredDataTracker::Blob& blob = data_.GetBlob(member, field_index);
-  if (blob.state != BlobState::kPresent) return Availability::kMissing;
-  const SiteContactState contact =
-      blob.site < sites_.size() ? sites_[blob.site].contact : SiteContactState::kSilent;
-  if (blob.size == 0 || contact == SiteContactState::kReachable) return Availability::kAvailable;
-  return contact == SiteContactState::kLost ? Availability::kMissing : Availability::kSilent;
+  if (blob.state != BlobState::kPresent || blob.is_unavailable) return Availability::kMissing;
+  if (blob.size == 0) return Availability::kAvailable;
+  if (blob.site >= sites_.size() || sites_[blob.site].contact == SiteContactState::kSilent)
+    return Availability::kSilent;
+  return sites_[blob.site].IsGivenUp() ? Availability::kMissing : Availability::kAvailable;
 }
 
 template <typename Function>
@@ -302,40 +318,57 @@ void StudyPlanner::HandleLostField(uint64_t unit_id, uint32_t field_index) {
   summaries_.UpdateMember(*member);
 }
 
+void StudyPlanner::HandleUnavailableField(uint64_t unit_id, uint32_t field_index) {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member) return RemoveUnit(unit_id);
+  UpdateStates();
+  if (members_.GetMember(*member).unit_id != unit_id || unrestorable_members_.contains(*member) ||
+      side_effect_stages_.contains(member->stage_index))
+    return;
+  data_.MarkUnavailable(*member, field_index);
+  WithdrawOpenReaders(*member, field_index);
+  summaries_.UpdateMember(*member);
+}
+
+void StudyPlanner::HandleContactChange(SiteIndex site, const PlannerSite& previous_state) {
+  UpdateStates();
+  has_unneeded_repetitions_ = true;
+  while (!parked_members_.empty()) UnparkMembers(parked_members_.begin()->first);
+  if (sites_[site].IsGivenUp() == previous_state.IsGivenUp()) return;
+  if (sites_[site].IsGivenUp()) WithdrawStarvedUnits({0, unit_count()}, Availability::kMissing);
+  summaries_.UpdateSite(site);
+  if (!sites_[site].IsGivenUp()) return;
+  MoveUnitsFrom(site);
+  // A group's reader would ask for them only after the group's other members have ended.
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+    if (!graph_.GetNode(stage_index).is_read_in_groups || side_effect_stages_.contains(stage_index)) continue;
+    for (MemberId member{stage_index, 0}; member.index < graph_.GetStage(stage_index).unit_count();
+         ++member.index) {
+      const MemberTracker::Member& state = members_.GetMember(member);
+      if (state.state == MemberState::kCommitted && state.site == site && MayReplaceResult(member))
+        RequestRepetition(member);
+    }
+  }
+}
+
 void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units) {
   stranded_units_ = std::move(stranded_units);
   std::vector<PlannerSite> previous_sites = std::exchange(sites_, std::move(sites));
   previous_sites.resize(sites_.size());
   for (size_t index = 0; index < sites_.size(); ++index) {
-    const SiteContactState contact = sites_[index].contact, previous_contact = previous_sites[index].contact;
-    if (contact == previous_contact) continue;
-    UpdateStates();
-    has_unneeded_repetitions_ = true;
-    while (!parked_members_.empty()) UnparkMembers(parked_members_.begin()->first);
-    if (contact == SiteContactState::kLost) WithdrawStarvedUnits({0, unit_count()}, Availability::kMissing);
-    if (contact == SiteContactState::kLost || previous_contact == SiteContactState::kLost)
-      summaries_.UpdateSite(index);
-    if (contact != SiteContactState::kLost) continue;
-    MoveUnitsFrom(index);
-    // A group's reader would ask for them only after the group's other members have ended.
-    for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
-      if (!graph_.GetNode(stage_index).is_read_in_groups || side_effect_stages_.contains(stage_index))
-        continue;
-      for (MemberId member{stage_index, 0}; member.index < graph_.GetStage(stage_index).unit_count();
-           ++member.index) {
-        const MemberTracker::Member& state = members_.GetMember(member);
-        if (state.state == MemberState::kCommitted && state.site == index &&
-            LacksDemandedField(member, StageField::Store::kTemporary))
-          RequestRepetition(member);
-      }
-    }
+    if (sites_[index].contact != previous_sites[index].contact)
+      HandleContactChange(index, previous_sites[index]);
+    if (sites_[index].TakesUnits() != previous_sites[index].TakesUnits()) ReviewRestorations();
   }
 }
 
 void StudyPlanner::ApplySurvey(SiteSurvey survey) {
   std::erase_if(given_up_sites_, [&](SiteIndex site) { return !survey.overdue_sites.contains(site); });
   const auto set_sites = [&] {
-    for (const SiteIndex site : given_up_sites_) survey.sites[site].contact = SiteContactState::kLost;
+    for (const SiteIndex site : given_up_sites_) {
+      survey.sites[site].contact =
+          survey.expired_sites.contains(site) ? SiteContactState::kLost : SiteContactState::kSuspected;
+    }
     SetSites(survey.sites, survey.stranded_units);
   };
   set_sites();
@@ -366,19 +399,43 @@ void StudyPlanner::RemoveForfeitedResults() {
   UpdateStates();
 }
 
+bool StudyPlanner::MayReplaceResult(MemberId member) const {
+  return !final_results_.IsProtected(members_.GetMember(member).unit_id) &&
+         LacksDemandedField(member, StageField::Store::kTemporary);
+}
+
+std::optional<SiteIndex> StudyPlanner::FindOrigin(MemberId member) const {
+  const SiteIndex site = members_.GetMember(member).site;
+  return site < sites_.size() && sites_[site].TakesUnits() ? std::optional(site) : std::nullopt;
+}
+
+void StudyPlanner::ReviewRestorations() {
+  UpdateStates();
+  const auto keys = unrestorable_members_ | std::views::keys;
+  for (const MemberId member : std::vector(keys.begin(), keys.end())) {
+    if (!FindOrigin(member)) DropRepetition(member);
+    if (LacksDemandedField(member)) RequestRepetition(member);
+  }
+}
+
 void StudyPlanner::RequestRepetition(MemberId member) {
-  if (side_effect_stages_.contains(member.stage_index) && !HasRepetition(member)) {
-    if (LacksDemandedField(member, StageField::Store::kTemporary)) {
+  if (HasRepetition(member)) return;
+  const bool has_side_effects = side_effect_stages_.contains(member.stage_index);
+  if (MayReplaceResult(member)) {
+    unrestorable_members_.erase(member);
+    if (has_side_effects) {
       forfeited_units_.Insert(members_.GetMember(member).unit_id);
-      data_.RecordReplacement(member);
-    } else {
-      unrestorable_members_.insert(member);
+      return data_.RecordReplacement(member);
     }
+  } else if (has_side_effects) {
+    unrestorable_members_[member] = {RestorationFailure::Cause::kSideEffects};
+    return;
+  } else if (const auto failure = unrestorable_members_.find(member);
+             failure != unrestorable_members_.end() &&
+             !(failure->second.awaits_origin && FindOrigin(member))) {
     return;
   }
-  if (unrestorable_members_.contains(member) && !LacksDemandedField(member, StageField::Store::kTemporary))
-    return;
-  if (!repetitions_.try_emplace(member).second) return;
+  repetitions_[member] = {};
   UpdateHolds(member);
   EnqueueMember(member);
 }
@@ -389,6 +446,7 @@ void StudyPlanner::DropRepetition(MemberId member) {
   if (entry->second.unit_id != kNoUnit) WithdrawUnit(member, entry->second.unit_id);
   repetitions_.erase(entry);
   has_unneeded_repetitions_ = true;
+  data_.MarkAvailable(member);
   UpdateHolds(member);
   UnparkMembers(member);
   summaries_.UpdateMember(member);
@@ -403,23 +461,31 @@ void StudyPlanner::DropUnneededRepetitions() {
   has_unneeded_repetitions_ = false;
 }
 
-void StudyPlanner::ResolveRepetition(MemberId member) {
+void StudyPlanner::ResolveRepetition(MemberId member, StudyPlan& plan) {
   const auto entry = repetitions_.find(member);
   if (entry == repetitions_.end() || !entry->second.has_ended) return;
   const Repetition repetition = entry->second;
-  // Otherwise the member may have been shown as saved.
-  const bool is_provisional =
-      !repetition.is_restoration && LacksDemandedField(member, StageField::Store::kTemporary);
-  const bool is_equal = repetition.facts && graph_.GetNode(member.stage_index).has_site_field &&
-                        members_.HasSameFields(member, *repetition.facts);
-  if (!is_provisional && !is_equal) {
-    if (repetition.is_restoration) unrestorable_members_.insert(member);
+  const uint32_t unit_id = members_.GetMember(member).unit_id;
+  const bool is_equal = repetition.facts && members_.HasSameFields(member, *repetition.facts);
+  if (!is_equal && (repetition.is_restoration || !MayReplaceResult(member))) {
+    using enum RestorationFailure::Cause;
+    // Another ABI or build may give other bits.
+    const bool awaits_origin =
+        !unrestorable_members_.contains(member) &&
+        (repetition.facts ? repetition.facts->site != members_.GetMember(member).site : sites_.size() > 1);
+    if (repetition.is_restoration)
+      unrestorable_members_[member] = {repetition.facts ? kOtherResult : kFailure, awaits_origin};
     return DropRepetition(member);
+  }
+  if (final_results_.IsProtected(unit_id)) {
+    if (!plan.restorations) plan.restorations = {final_results_.commands.value()};
+    plan.restorations->restored_units[unit_id] = repetition.unit_id;
+    final_results_.ApplyRecord({plan.restorations->commands, {{unit_id, repetition.unit_id}}});
   }
   repetitions_.erase(entry);
   unrestorable_members_.erase(member);
   WithdrawOpenReaders(member);
-  WithdrawUnit(member, members_.GetMember(member).unit_id);
+  WithdrawUnit(member, unit_id);
   members_.SetUnit(member, repetition.unit_id, members_.GetMember(member).input_hash);
   if (repetition.facts) {
     data_.RecordReplacement(member);
@@ -518,6 +584,8 @@ std::map<SiteIndex, double> StudyPlanner::MeasureInputs(MemberId member) const {
 
 std::optional<SiteIndex> StudyPlanner::SelectSite(MemberId member, const StoreBudget& budget) const {
   const bool has_groups = !graph_.GetNode(member.stage_index).data_groups.empty();
+  // The site of the first execution is the likeliest to give the same bits.
+  if (HasRepetition(member) && !MayReplaceResult(member) && FindOrigin(member)) return FindOrigin(member);
   const std::map<SiteIndex, double> sizes = MeasureInputs(member);
   const auto largest = std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; });
   // Results that far outweigh the inputs decide where a group runs.
@@ -647,7 +715,7 @@ void StudyPlanner::AddUnits(const MembersBySite& members_by_site, StudyPlan& pla
     const uint32_t unit_id = unit_count();
     PlannedUnit unit{PlannedUnit::Kind::kMember, member, members_.ComputeInputHash(member)};
     if (const auto entry = repetitions_.find(member); entry != repetitions_.end()) {
-      entry->second = {unit_id, !LacksDemandedField(member, StageField::Store::kTemporary)};
+      entry->second = {unit_id, !MayReplaceResult(member)};
       unit.kind =
           entry->second.is_restoration ? PlannedUnit::Kind::kRestoration : PlannedUnit::Kind::kRepetition;
     } else {
@@ -695,7 +763,7 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   std::ranges::sort(ended_repetitions_);
   const std::vector<MemberId> ended_members = std::exchange(ended_repetitions_, {});
   for (size_t index = 0; index < ended_members.size(); ++index) {
-    ResolveRepetition(ended_members[index]);
+    ResolveRepetition(ended_members[index], plan);
     if (index + 1 == ended_members.size() ||
         ended_members[index + 1].stage_index != ended_members[index].stage_index)
       UpdateStates();
@@ -738,6 +806,8 @@ PlacementUpdate StudyPlanner::TakePlacements() {
       UnitClass unit_class = options_.get_class(unit_members_[unit_id]);
       unit_class.rank = node.rank;
       unit_class.preferred_site = placer_.FindUnitSite(unit_id);
+      if (unrestorable_members_.contains(unit_members_[unit_id]))
+        unit_class.allowed_sites = {members_.GetMember(unit_members_[unit_id]).site};
       update.classes[unit_class].Insert(unit_id);
     });
     if (forecaster_.IsMeasured(index)) {
@@ -799,7 +869,7 @@ std::string StudyPlanner::DescribeUnstorableUnits() const {
     RangeSet units = stages_[index].open_units;
     if (!units.empty() && data_.EstimateResultSize(index).value_or(0) == 0) return {};
     const auto may_get_room = [&](SiteIndex site) {
-      return sites_[site].contact != SiteContactState::kLost && budget.FitsStore(index, site);
+      return !sites_[site].IsGivenUp() && budget.FitsStore(index, site);
     };
     for (const auto& [sites, restricted_units] : restricted_units_) {
       const RangeSet waiting_units = units.Intersect(restricted_units);
@@ -815,16 +885,55 @@ std::string StudyPlanner::DescribeUnstorableUnits() const {
   return description;
 }
 
+std::string StudyPlanner::DescribeUnrestorableMembers() const {
+  const auto needed_entry = std::ranges::find_if(
+      unrestorable_members_, [&](const auto& entry) { return LacksDemandedField(entry.first); });
+  if (needed_entry == unrestorable_members_.end()) return {};
+  const auto is_deleted = [&](MemberId member) {
+    return std::ranges::any_of(graph_.GetNode(member.stage_index).stored_fields, [&](uint32_t field_index) {
+      const StoredDataTracker::Blob& blob = data_.GetBlob(member, field_index);
+      return blob.demand_count > 0 && blob.state == BlobState::kReleased;
+    });
+  };
+  const auto& [first_member, failure] = *needed_entry;
+  RangeSet rows;
+  for (const MemberId member : unrestorable_members_ | std::views::keys) {
+    if (member.stage_index == first_member.stage_index && LacksDemandedField(member) &&
+        is_deleted(member) == is_deleted(first_member))
+      rows.Insert(member.index);
+  }
+  constexpr std::array kCauses{
+      "a repetition has not given the saved result", "a repetition has failed; the next run tries it again",
+      "a repetition would write the row's files outside its scratch directory again"};
+  const std::string& stage_name = graph_.GetStage(first_member.stage_index).name;
+  const std::string description =
+      fmt::format("row {} of stage {}{}", first_member.index, stage_name,
+                  rows.size() > 1 ? fmt::format(" (and of {} further rows)", rows.size() - 1) : "");
+  const char* cause = kCauses.at(static_cast<size_t>(failure.cause));
+  if (is_deleted(first_member)) {
+    return fmt::format(
+        "the deleted temporary data of {} is needed again, and {}. The saved results are unchanged. To "
+        "replace "
+        "them and those that depend on them, repeat the command with --accept-changes",
+        description, cause);
+  }
+  return fmt::format(
+      "the stored data of {} is lost, and {}; `metacomm retry DIR --stage {} --units {}` replaces that "
+      "result "
+      "and those that depend on it",
+      description, cause, stage_name, FormatUnitList(rows));
+}
+
 std::string StudyPlanner::GetStopReason() const {
   if (std::string refusal = summaries_.GetRefusal(); !refusal.empty()) return refusal;
-  const auto can_change = [](const PlannerSite& site) { return site.contact == SiteContactState::kSilent; };
   const auto has_workers = [](const PlannerSite& site) {
     return site.contact == SiteContactState::kReachable && site.worker_count > 0;
   };
-  if (!is_settled_ || summaries_.HasPendingFolds() || std::ranges::any_of(sites_, can_change) ||
+  if (!is_settled_ || summaries_.HasPendingFolds() || std::ranges::any_of(sites_, &PlannerSite::IsAwaited) ||
       std::ranges::none_of(sites_, has_workers))
     return {};
   if (HasOpenMember()) return DescribeUnstorableUnits();
+  if (std::string reason = DescribeUnrestorableMembers(); !reason.empty()) return reason;
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
     if (!stages_[stage_index].lacks_space) continue;
     FieldId largest_field{stage_index, graph_.GetNode(stage_index).stored_fields.front()};
@@ -839,16 +948,6 @@ std::string StudyPlanner::GetStopReason() const {
         "bytes; resume the run with a larger store_size",
         graph_.GetStage(stage_index).name, graph_.GetStage(largest_field.stage_index).name,
         graph_.study().GetField(largest_field).name, data_.GetFieldSize(largest_field));
-  }
-  for (const MemberId member : unrestorable_members_) {
-    if (!LacksDemandedField(member)) continue;
-    return fmt::format(
-        "the stored data of row {0} of stage {1} is lost, and {2}; "
-        "`metacomm retry DIR --stage {1} --units {0}` replaces that result and those that depend on it",
-        member.index, graph_.GetStage(member.stage_index).name,
-        side_effect_stages_.contains(member.stage_index)
-            ? "a repetition would write the row's files outside its scratch directory again"
-            : "a repetition has not given the saved result");
   }
   return {};
 }
@@ -869,6 +968,12 @@ uint64_t StudyPlanner::CountRunnableUnits(uint64_t limit) const {
     }
   }
   return count;
+}
+
+bool StudyPlanner::IsRestoration(uint64_t unit_id) const {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  const auto entry = member ? repetitions_.find(*member) : repetitions_.end();
+  return entry != repetitions_.end() && entry->second.unit_id == unit_id && entry->second.is_restoration;
 }
 
 bool StudyPlanner::CanRunUnit(uint64_t unit_id) const {

@@ -2,6 +2,7 @@
 // state is the log: the units that it has added, their outcomes, and their withdrawals.
 #pragma once
 
+#include "result_log/state/final_results.h"
 #include "study/planner/member_queue.h"
 #include "study/planner/site_placer.h"
 #include "study/planner/site_survey.h"
@@ -10,8 +11,10 @@
 
 namespace metacomm {
 
-// Log the withdrawals, then the record. Open the units, and delete data, once both are committed.
+// Log the restorations, the withdrawals, and then the record. Open the units, and delete data, once all are
+// committed.
 struct StudyPlan {
+  std::optional<FinalityRecord> restorations;
   RangeSet withdrawn_units;  // Their data may be deleted.
   uint64_t first_unit_id = 0;
   StudyRecord record;
@@ -47,12 +50,21 @@ class StudyPlanner {
   void HandleFailure(uint64_t unit_id, const std::string& message);
   // The log has discarded or withdrawn these units. Their members get new ones.
   void RemoveUnits(const RangeSet& units);
+  // The same for a generation, also one that the replay has passed as `removed_units`.
+  void DiscardUnits(const RangeSet& units);
+  // Those of them that were in use, since the previous call.
+  RangeSet TakeDiscardedUnits() { return std::exchange(discarded_units_, {}); }
+  // The first gives the log's state at the end of the replay.
+  void SetFinalResults(FinalResults results) { final_results_ = std::move(results); }
+  void ApplyFinalityRecord(const FinalityRecord& record);
 
   // ---- Events that the log lacks. ----
   void HandleLostField(uint64_t unit_id, uint32_t field_index);
+  // The field cannot be read for now. If no repetition can stand for it, its readers try it again.
+  void HandleUnavailableField(uint64_t unit_id, uint32_t field_index);
   // `stranded_units` are leased only to sites that are not reachable.
   void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
-  // Calls SetSites and DeferUnits. An overdue site becomes lost once its work cannot wait any longer.
+  // Calls SetSites and DeferUnits. An overdue site becomes suspected once its work cannot wait any longer.
   void ApplySurvey(SiteSurvey survey);
   // Withdraws those of `units` that are open and read data at a silent site, so that they occupy no worker.
   void DeferUnits(const RangeSet& units);
@@ -91,6 +103,8 @@ class StudyPlanner {
   // Whether the unit is its member's, and its inputs exist.
   bool CanRunUnit(uint64_t unit_id) const;
   bool HasRepetition(MemberId member) const { return repetitions_.contains(member); }
+  // Whether the unit repeats a member whose result only an equal one may replace.
+  bool IsRestoration(uint64_t unit_id) const;
 
   // Returns nullopt for a fold, and for a unit that the study has no member for.
   std::optional<MemberId> FindMember(uint64_t unit_id) const;
@@ -103,6 +117,7 @@ class StudyPlanner {
   const MemberTracker& members() const { return members_; }
   const StoredDataTracker& data() const { return data_; }
   const SummaryTracker& summaries() const { return summaries_; }
+  const FinalResults& final_results() const { return final_results_; }
 
  private:
   enum class Availability : uint8_t { kAvailable, kSilent, kMissing };
@@ -111,6 +126,13 @@ class StudyPlanner {
     uint32_t unit_id = kNoUnit;
     bool is_restoration = false, has_ended = false;
     std::optional<ResultFacts> facts;  // Unless it has failed.
+  };
+  // Why the data of a member that must keep its result is not restored.
+  struct RestorationFailure {
+    enum class Cause : uint8_t { kOtherResult, kFailure, kSideEffects };
+
+    Cause cause = Cause::kOtherResult;
+    bool awaits_origin = false;  // The site that has computed the result has yet to repeat it.
   };
   using MembersBySite = std::map<std::optional<SiteIndex>, std::vector<MemberId>>;
   struct Stage {
@@ -145,11 +167,19 @@ class StudyPlanner {
   void WithdrawOpenReaders(MemberId source, std::optional<uint32_t> field_index = std::nullopt);
   void WithdrawStarvedUnits(const RangeSet& units, Availability min_availability);
 
+  void HandleContactChange(SiteIndex site, const PlannerSite& previous_state);
+
+  // Whether a repetition with any outcome may replace the member's result.
+  bool MayReplaceResult(MemberId member) const;
+  // Returns the site that has computed the member's result, if it takes units.
+  std::optional<SiteIndex> FindOrigin(MemberId member) const;
   void RequestRepetition(MemberId member);
+  // Call it when a failed restoration may have become possible, or its origin has become unusable.
+  void ReviewRestorations();
   void RemoveForfeitedResults();
   void DropRepetition(MemberId member);
   void DropUnneededRepetitions();
-  void ResolveRepetition(MemberId member);
+  void ResolveRepetition(MemberId member, StudyPlan& plan);
 
   void EnqueueMember(MemberId member);
   void UnparkMembers(MemberId source);
@@ -178,6 +208,8 @@ class StudyPlanner {
   bool HasOpenMember() const;
   // Returns a stop reason if every open member fits only sites whose stores cannot hold its result.
   std::string DescribeUnstorableUnits() const;
+  // Returns a stop reason if something needs the data of a member that cannot be restored.
+  std::string DescribeUnrestorableMembers() const;
 
   const StudyGraph& graph_;
   const PlannerOptions options_;
@@ -200,7 +232,9 @@ class StudyPlanner {
   std::map<MemberId, Repetition> repetitions_;
   std::vector<MemberId> ended_repetitions_;
   bool has_unneeded_repetitions_ = false;  // Perhaps.
-  std::set<MemberId> unrestorable_members_;
+  std::map<MemberId, RestorationFailure> unrestorable_members_;
+  FinalResults final_results_;
+  RangeSet discarded_units_;
   std::set<uint32_t> side_effect_stages_;
   RangeSet forfeited_units_;  // Provisional results with side effects, whose data is needed again.
   std::map<MemberId, std::vector<MemberId>> parked_members_;  // By an input that they wait for.

@@ -10,6 +10,8 @@
 #include <variant>
 
 #include "base/checksum.h"
+#include "export/selection.h"
+#include "study/planner/finality_planner.h"
 #include "study/planner/provisional_members.h"
 
 namespace metacomm {
@@ -32,6 +34,7 @@ struct StagePlan {
   std::vector<StudyCondition> conditions;
   std::optional<StageSelection> selection;
   uint64_t checksum = 1;
+  std::optional<FieldId> priority_field;
 };
 
 struct StudySketch {
@@ -60,6 +63,8 @@ StudyDefinition BuildStudy(const StudySketch& sketch) {
     stage.job.members = stage.rows = plan.has_basin_table ? basins : events;
     stage.used_columns = {kValueColumn};
     stage.references = plan.references;
+    for (StageReference& reference : stage.references) reference.is_argument = true;
+    if (plan.priority_field) stage.references.push_back({.field = plan.priority_field});
     stage.conditions = plan.conditions;
     stage.selection = plan.selection;
     stage.checksum = plan.checksum;
@@ -170,7 +175,7 @@ std::string DescribeInputs(const StageDefinition& stage, const std::vector<uint3
   for (const uint32_t row : rows) {
     text += fmt::format(" | {}", stage.rows.GetCell(row, kValueColumn));
     for (const StageReference& reference : stage.references) {
-      if (!reference.field) continue;
+      if (!reference.field || !reference.IsInput()) continue;
       const uint32_t source_stage = reference.field->stage_index;
       const Execution* source =
           find_execution({source_stage, static_cast<uint32_t>(stage.GetUpstreamUnit(source_stage, row))});
@@ -312,13 +317,17 @@ class StudySimulation {
       }
     }
     planner_->FinishReplay(units_.size());
+    planner_->SetFinalResults(final_results_);
+    planner_->DiscardUnits(discarded_units_);
   }
 
   // Returns false once the study has ended or stopped.
   bool RunStep() {
+    LogFinality(ApplyCommands(*planner_, commands_, false));
     planner_->SetSites(sites_, {});
     if (random_.PickChance(20)) planner_->DeferUnits({0, units_.size()});
     ApplyPlan(planner_->PlanUnits(now_ += 1s));
+    LogFinality(FinalizeResults(*planner_));
     CheckSavedResults();
     if (planner_->IsFinished() || !planner_->GetStopReason().empty()) return false;
     std::vector<uint64_t> open_units;
@@ -340,16 +349,19 @@ class StudySimulation {
 
   // The master dies between the withdrawals of a plan and its additions.
   void CrashMaster() {
+    LogFinality(ApplyCommands(*planner_, commands_, false));
     planner_->SetSites(sites_, {});
     const StudyPlan plan = planner_->PlanUnits(now_);
-    if (random_.PickChance(50)) removed_units_.Insert(plan.withdrawn_units);
+    if (random_.PickChance(50)) LogWithdrawals(plan);
     RestartMaster();
   }
 
   void RetryUnits(const RangeSet& units) {
     saved_digests_.clear();
+    ++commands_.discard_position;
+    discarded_units_.Insert(units.Subtract(removed_units_));
     removed_units_.Insert(units);
-    planner_->RemoveUnits(units);
+    planner_->DiscardUnits(units);
     DeleteBlobs(units);
   }
   void RetryRandomUnit() {
@@ -364,6 +376,12 @@ class StudySimulation {
   }
   void EditStudy(const std::function<void(StudySketch&)>& edit) {
     saved_digests_.clear();
+    ++commands_.acceptance_id;
+    ResumeStudy(edit);
+  }
+  // Without --accept-changes.
+  void ResumeStudy(const std::function<void(StudySketch&)>& edit) {
+    ++commands_.job_checksum;
     edit(sketch_);
     RestartMaster();
   }
@@ -440,6 +458,10 @@ class StudySimulation {
     uint64_t first_unit_id = 0;
     SharedBytes record;
   };
+  struct SavedResult {
+    std::array<uint64_t, kFieldCount> digests{};
+    uint64_t input_hash = 0, job_checksum = 0;
+  };
   using LoggedEvent = std::variant<LoggedAddition, uint64_t>;  // Or the outcome of a unit.
   using BlobKey = std::pair<uint64_t, uint32_t>;               // The unit and the field.
 
@@ -447,9 +469,22 @@ class StudySimulation {
     std::erase_if(blobs_, [&](const auto& blob) { return units.Contains(blob.first.first); });
   }
 
+  void LogFinality(const std::optional<FinalityRecord>& record) {
+    if (!record) return;
+    ASSERT_TRUE(final_results_.AllowsRecord(*record, commands_));
+    final_results_.ApplyRecord(*record);
+  }
+
+  void LogWithdrawals(const StudyPlan& plan) {
+    LogFinality(plan.restorations);
+    ASSERT_EQ(final_results_.final_units.Intersect(plan.withdrawn_units), RangeSet());
+    removed_units_.Insert(plan.withdrawn_units);
+    discarded_units_ = {};
+  }
+
   void ApplyPlan(const StudyPlan& plan) {
     ASSERT_EQ(plan.first_unit_id, units_.size());
-    removed_units_.Insert(plan.withdrawn_units);
+    LogWithdrawals(plan);
     DeleteBlobs(removed_units_);
     log_.emplace_back(LoggedAddition{plan.first_unit_id, Serialize(plan.record)});
     auto fold_plan = plan.record.fold_plans.begin();
@@ -556,20 +591,50 @@ class StudySimulation {
     planner_->HandleResult(unit_id, facts);
   }
 
-  // Only a user's command replaces a saved result.
-  void CheckSavedResults() {
-    const auto is_provisional = FindProvisionalMembers(*planner_);
-    for (uint32_t stage_index = 0; stage_index < study_.stages.size(); ++stage_index) {
-      for (uint32_t index = 0; index < study_.stages[stage_index].unit_count(); ++index) {
-        const MemberTracker::Member& member = planner_->members().GetMember({stage_index, index});
-        const auto earlier = saved_digests_.find({stage_index, index});
-        if (earlier != saved_digests_.end()) {
-          ASSERT_EQ(member.state, MemberState::kCommitted) << stage_index << " " << index;
-          ASSERT_EQ(executions_.at(member.unit_id).digests, earlier->second) << stage_index << " " << index;
-        } else if (member.state == MemberState::kCommitted && !is_provisional[stage_index][index]) {
-          saved_digests_[{stage_index, index}] = executions_.at(member.unit_id).digests;
-        }
+  // A temporary field that nothing reads is no part of what users can see.
+  std::array<uint64_t, kFieldCount> ListVisibleDigests(uint32_t stage_index, uint64_t unit_id) const {
+    std::array<uint64_t, kFieldCount> digests = executions_.at(unit_id).digests;
+    for (uint32_t index = 0; index < kFieldCount; ++index) {
+      if (study_.GetField({stage_index, index}).store == Store::kTemporary &&
+          std::ranges::count(graph_->GetNode(stage_index).referenced_fields, index) == 0)
+        digests[index] = 0;
+    }
+    return digests;
+  }
+
+  // Only a retry or an accepted change replaces a saved result. Another command may change a row's inputs or
+  // its selection.
+  void CheckSavedResult(MemberId id, bool is_provisional) {
+    using enum MemberState;
+    const MemberTracker::Member& member = planner_->members().GetMember(id);
+    const auto earlier = saved_digests_.find(id);
+    if (earlier == saved_digests_.end()) {
+      if (member.state != kCommitted || is_provisional) return;
+      ASSERT_TRUE(final_results_.final_units.Contains(member.unit_id));
+      saved_digests_[id] = {ListVisibleDigests(id.stage_index, member.unit_id), member.input_hash,
+                            commands_.job_checksum};
+      return;
+    }
+    const SavedResult& saved = earlier->second;
+    if (saved.job_checksum != commands_.job_checksum) {
+      if (member.state == kSkipped || (member.state != kWaiting && member.state != kBlocked &&
+                                       planner_->members().ComputeInputHash(id) != saved.input_hash)) {
+        saved_digests_.erase(earlier);
+        return;
       }
+    } else {
+      ASSERT_EQ(member.state, kCommitted);
+    }
+    ASSERT_EQ(member.outcome, MemberTracker::Member::Outcome::kResult);
+    ASSERT_EQ(ListVisibleDigests(id.stage_index, member.unit_id), saved.digests);
+  }
+
+  void CheckSavedResults() {
+    const MemberMask is_provisional = FindProvisionalMembers(*planner_);
+    for (uint32_t stage_index = 0; stage_index < study_.stages.size(); ++stage_index) {
+      for (uint32_t index = 0; index < study_.stages[stage_index].unit_count(); ++index)
+        ASSERT_NO_FATAL_FAILURE(CheckSavedResult({stage_index, index}, is_provisional[stage_index][index]))
+            << stage_index << " " << index;
     }
   }
 
@@ -590,6 +655,15 @@ class StudySimulation {
     }
     for (const auto& chunks : planner_->summaries().planner().ListPartialsAtMaster(summary_index))
       AddFoldedMembers(chunks.front(), actual);
+    // A blocked summary has no file. It keeps the partials of its blocked results, but cannot read them.
+    for (uint32_t index = 0; index < model[summary.field.stage_index].size(); ++index) {
+      const MemberTracker::Member& member = planner_->members().GetMember({summary.field.stage_index, index});
+      if (study_.allows_failures || member.state != MemberState::kBlocked ||
+          member.outcome != MemberTracker::Member::Outcome::kResult)
+        continue;
+      ASSERT_TRUE(std::ranges::includes(expected, actual)) << summary.name;
+      return;
+    }
     ASSERT_EQ(actual, expected) << summary.name;
   }
 
@@ -611,7 +685,10 @@ class StudySimulation {
   std::map<BlobKey, SiteIndex> blobs_;
   uint64_t peak_blob_count_ = 0;
   std::map<MemberId, uint64_t> last_writers_;  // A unit may begin to write once it is added.
-  std::map<MemberId, std::array<uint64_t, kFieldCount>> saved_digests_;
+  std::map<MemberId, SavedResult> saved_digests_;
+  CommandStamp commands_;
+  FinalResults final_results_;
+  RangeSet discarded_units_;  // And not withdrawn yet.
 };
 
 void ForEachSeed(uint64_t count, const std::function<void(SeededChoices&)>& run) {
@@ -652,19 +729,27 @@ void InjectCommand(StudySimulation& simulation, SeededChoices& random) {
   });
 }
 
-// Follows the advice of a study whose `site` data cannot be restored.
+// Follows the advice of a study whose data cannot be restored.
 void FinishAfterFaults(StudySimulation& simulation, SeededChoices& random) {
   simulation.SetContact(1, Contact::kReachable, false);
   simulation.SetContact(2, random.PickChance(50) ? Contact::kReachable : Contact::kLost, false);
   for (int count = 0; count < 200 && !testing::Test::HasFailure(); ++count) {
     simulation.RunToEnd();
     const std::string reason = simulation.planner().GetStopReason();
+    if (reason.ends_with("--accept-changes")) {
+      simulation.EditStudy([](StudySketch&) {});
+      continue;
+    }
     const size_t offset = reason.find("--stage stage");
     if (offset == std::string::npos) break;
     const auto stage_index = static_cast<uint32_t>(std::stoul(reason.substr(offset + 13)));
-    const auto index = static_cast<uint32_t>(std::stoul(reason.substr(reason.find("--units ") + 8)));
-    simulation.RetryUnits(
-        RangeSet::Of(simulation.planner().members().GetMember({stage_index, index}).unit_id));
+    const size_t list_offset = reason.find("--units ") + 8;
+    RangeSet units;
+    ParseUnitList(reason.substr(list_offset, reason.rfind('`') - list_offset), UINT32_MAX)
+        .ForEach([&](uint32_t index) {
+          units.Insert(simulation.planner().members().GetMember({stage_index, index}).unit_id);
+        });
+    simulation.RetryUnits(units);
   }
   if (!testing::Test::HasFailure()) simulation.CheckAgainstModel();
 }
@@ -788,6 +873,54 @@ TEST(StudyPlannerTest, EqualsANewRunAfterLossesRetriesEditsAndAppends) {
   });
 }
 
+// Some stages get a second summary, with other groups.
+StudySketch GenerateSummarizedSketch(SeededChoices& random) {
+  StudySketch sketch = GenerateSketch(random);
+  for (const StudySummary& summary : std::vector(sketch.summaries)) {
+    if (sketch.stages[summary.field.stage_index].is_grouped) continue;
+    StudySummary& second = sketch.summaries.emplace_back(StudySummary{summary.name + "b", summary.field});
+    if (!summary.maximum_by_column) second.maximum_by_column = kYearColumn;
+  }
+  return sketch;
+}
+
+TEST(StudyPlannerTest, KeepsSavedResultsThroughAppendsAndOtherResumes) {
+  ForEachSeed(600, [](SeededChoices& random) {
+    SimulationOptions options{random.PickBelow(2) * 5, random.PickChance(25)};
+    if (random.PickChance(20)) options.side_effect_stages = {random.PickBelow(2)};
+    StudySimulation simulation(GenerateSummarizedSketch(random), random, options);
+    const bool has_losses = random.PickChance(50);
+    for (int count = 0; count < 200 && !HasFailure(); ++count) {
+      simulation.RunStep();
+      if (has_losses) InjectLoss(simulation, random);
+      if (random.PickChance(3))
+        simulation.ResumeStudy([&](StudySketch& sketch) { sketch.events.push_back(random.PickEvent()); });
+      if (random.PickChance(2))
+        simulation.ResumeStudy([](StudySketch& sketch) { sketch.allows_failures = !sketch.allows_failures; });
+    }
+    FinishAfterFaults(simulation, random);
+  });
+}
+
+TEST(StudyPlannerTest, SuspectedSiteStopsNoStudyAndReplacesNoSavedResult) {
+  ForEachSeed(500, [](SeededChoices& random) {
+    SimulationOptions options{.is_deterministic = false};
+    if (random.PickChance(30)) options.side_effect_stages = {random.PickBelow(2)};
+    StudySimulation simulation(GenerateSummarizedSketch(random), random, options);
+    for (int count = 0; count < 150 && !HasFailure(); ++count) {
+      simulation.RunStep();
+      ASSERT_EQ(simulation.planner().GetStopReason(), "");
+      if (random.PickChance(10)) {
+        simulation.SetContact(1 + random.PickBelow(kSiteCount - 1),
+                              random.PickChance(50) ? Contact::kSuspected : Contact::kReachable, false);
+      }
+    }
+    for (const SiteIndex site : {1, 2}) simulation.SetContact(site, Contact::kReachable, false);
+    simulation.RunToEnd();
+    simulation.CheckAgainstModel();
+  });
+}
+
 // Each year's rows are far apart in the table, and the second stage needs all of their first fields.
 StudySketch MakeGroupedSketch(int year_count, int rows_per_year, Store store) {
   StudySketch sketch;
@@ -812,6 +945,38 @@ TEST(StudyPlannerTest, RepeatsOnlyMembersWhoseInputsChange) {
   simulation.RunToEnd();
   EXPECT_EQ(simulation.planner().unit_count(), 26 + 2);
   simulation.CheckAgainstModel();
+}
+
+TEST(StudyPlannerTest, RetryCoversOnlyWhatItsRowsNeed) {
+  SeededChoices random(1);
+  StudySimulation simulation(MakeGroupedSketch(2, 2, Store::kTemporary), random,
+                             {.is_deterministic = false, .variation_percent = 100});
+  const auto get_unit = [&](MemberId member) {
+    return simulation.planner().members().GetMember(member).unit_id;
+  };
+  simulation.RunToEnd();
+  const uint32_t first_unit_id = get_unit({0, 0}), second_unit_id = get_unit({0, 1});
+  simulation.ResumeStudy([](StudySketch& sketch) { sketch.events.push_back({9, 0, 0}); });
+  simulation.RetryUnits(RangeSet::Of(get_unit({1, 1})));
+  simulation.RunToEnd();
+  EXPECT_THAT(simulation.planner().GetStopReason(), testing::EndsWith("--accept-changes"));
+  EXPECT_EQ(get_unit({0, 0}), first_unit_id);
+  EXPECT_NE(get_unit({0, 1}), second_unit_id);
+  simulation.EditStudy([](StudySketch&) {});
+  simulation.RunToEnd();
+  simulation.CheckAgainstModel();
+}
+
+TEST(StudyPlannerTest, FieldOfAResourceRepeatsNothing) {
+  SeededChoices random(1);
+  StudySimulation simulation({.events = std::vector<Cells>(4), .stages = {{}, {}}}, random,
+                             {.is_deterministic = false, .variation_percent = 100});
+  simulation.RunToEnd();
+  simulation.ResumeStudy([](StudySketch& sketch) { sketch.stages[1].priority_field = {0, 0}; });
+  simulation.RetryUnits(RangeSet::Of(simulation.planner().members().GetMember({0, 0}).unit_id));
+  simulation.RunToEnd();
+  simulation.CheckAgainstModel();
+  EXPECT_EQ(simulation.planner().unit_count(), 8 + 1);
 }
 
 TEST(StudyPlannerTest, FinishesGroupsInStoresThatHoldAFractionOfTheData) {

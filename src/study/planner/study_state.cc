@@ -15,7 +15,7 @@ struct StudyState::Implementation {
   const StudyDefinition study;
   const StudyGraph graph{study};
   StudyPlanner planner{graph};
-  std::vector<std::vector<bool>> is_provisional;
+  MemberMask is_provisional;
 };
 
 StudyState::StudyState(const StudyDefinition& study, const ResultReader& reader)
@@ -25,10 +25,14 @@ RowState StudyState::GetRowState(MemberId member) const {
   using enum RowState;
   constexpr std::array<RowState, kMemberStateCount> kStates{kWaiting, kReady,   kSaved,
                                                             kFailed,  kSkipped, kBlocked};
-  const RowState state =
-      kStates[static_cast<size_t>(implementation_->planner.members().GetMember(member).state)];
-  return state == kSaved && implementation_->is_provisional[member.stage_index][member.index] ? kProvisional
-                                                                                              : state;
+  const StudyPlanner& planner = implementation_->planner;
+  const MemberTracker::Member& entry = planner.members().GetMember(member);
+  const RowState state = kStates[static_cast<size_t>(entry.state)];
+  if (state != kSaved || !planner.graph().GetNode(member.stage_index).may_be_provisional) return state;
+  const FinalResults& results = planner.final_results();
+  const bool is_final = results.commands ? results.final_units.Contains(entry.unit_id)
+                                         : !implementation_->is_provisional[member.stage_index][member.index];
+  return is_final ? kSaved : kProvisional;
 }
 
 bool StudyState::IsProvisionallySkipped(MemberId member) const {

@@ -76,8 +76,8 @@ std::optional<size_t> SummaryTracker::FindFoldedIndex(size_t summary_index) cons
 
 bool SummaryTracker::HasData(MemberId member, uint32_t field_index) const {
   const StoredDataTracker::Blob& blob = data_.GetBlob(member, field_index);
-  return blob.state == StoredDataTracker::Blob::State::kPresent &&
-         (blob.site >= sites_.size() || sites_[blob.site].contact != PlannerSite::Contact::kLost);
+  return blob.state == StoredDataTracker::Blob::State::kPresent && !blob.is_unavailable &&
+         (blob.site >= sites_.size() || !sites_[blob.site].IsGivenUp());
 }
 
 void SummaryTracker::UpdateMember(MemberId member) {
@@ -95,6 +95,10 @@ void SummaryTracker::UpdateMember(MemberId member) {
                .unit_id = members_.GetMember(member).unit_id,
                .digest = members_.GetDigest(member, field.field_index),
                .size = blob.size};
+    } else if (role == SummaryRole::kOmitted && !graph_.study().allows_failures &&
+               members_.GetMember(member).outcome == MemberTracker::Member::Outcome::kResult) {
+      entry = {.state = SummaryMember::State::kBlocked,
+               .digest = members_.GetDigest(member, field.field_index)};
     }
     planner_->SetMember(index, member.index, entry);
     changed_members_[index].push_back(member.index);
@@ -102,7 +106,7 @@ void SummaryTracker::UpdateMember(MemberId member) {
 }
 
 void SummaryTracker::UpdateSite(SiteIndex site) {
-  if (sites_[site].contact == PlannerSite::Contact::kLost) planner_->HandleSiteLoss(site);
+  if (sites_[site].IsGivenUp()) planner_->HandleSiteLoss(site);
   for (const size_t summary_index : folded_summaries_) {
     const uint32_t stage_index = graph_.study().summaries[summary_index].field.stage_index;
     for (uint32_t index = 0; index < graph_.GetStage(stage_index).unit_count(); ++index) {

@@ -27,7 +27,7 @@ class SummaryTracker {
 
   // The member's state, result or data has changed.
   void UpdateMember(MemberId member);
-  // The site has become lost, or has returned.
+  // The site has been given up, or has returned.
   void UpdateSite(SiteIndex site);
   // See FoldPlanner::PlanFolds. It also updates the holds.
   FoldActions PlanFolds(TimePoint now, uint64_t first_unit_id, bool is_idle, bool lacks_space);

@@ -89,7 +89,7 @@ StageInput StageInputBuilder::BuildInput(uint32_t stage_index, uint64_t unit_ind
   StageInput input{stage_index, unit_index, SerializeMemberInput(member_input)};
   for (const StageReference& reference : stage.references) {
     // Those that only resources have are the last ones.
-    if (!reference.is_argument && reference.targets.empty()) break;
+    if (!reference.IsInput()) break;
     std::vector<UpstreamValue>& values = input.values.emplace_back();
     VisitReferencedRows(stage, reference, unit_index, row_indices, [&](uint64_t row_index) {
       if (!reference.field)
@@ -122,7 +122,10 @@ std::vector<std::string> ListStageCells(const StudyDefinition& study, uint32_t s
 }
 
 void PackStageInput(const StageInput& input, Bytes& output) {
-  PackStudyInput(StudyInputKind::kMember, Serialize(input), output);
+  ByteWriter writer;
+  WriteValue(writer, input);
+  writer.WriteRaw(input.saved_standard_output);
+  PackStudyInput(StudyInputKind::kMember, writer.bytes(), output);
 }
 
 void PackFoldInput(ByteView serialized_fold_input, Bytes& output) {
@@ -131,7 +134,12 @@ void PackFoldInput(ByteView serialized_fold_input, Bytes& output) {
 
 std::optional<StageInput> UnpackStageInput(ByteView packed) {
   if (static_cast<StudyInputKind>(packed[kArrayLengthSize]) != StudyInputKind::kMember) return std::nullopt;
-  return Deserialize<StageInput>(SharedBytes(nullptr, packed.subspan(kArrayLengthSize + 1)));
+  const SharedBytes body(nullptr, packed.subspan(kArrayLengthSize + 1));
+  ByteReader reader(body);
+  StageInput input;
+  ReadValue(reader, body, input);
+  input.saved_standard_output = body.Slice(reader.remaining());
+  return input;
 }
 
 }  // namespace metacomm

@@ -30,6 +30,9 @@ struct StageInput {
   // By reference. One value, or with is_per_row one for each row that takes part.
   std::vector<std::vector<UpstreamValue>> values;
   METACOMM_FIELDS(stage_index, unit_index, member_input, values)
+  // Of a restoration: the packed field of the saved result, which the new one keeps, since it often has
+  // times. It is the rest of the packed input.
+  SharedBytes saved_standard_output;
 };
 
 struct UpstreamResult {

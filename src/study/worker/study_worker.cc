@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "datatype/packed_value.h"
 #include "study/folds/fold_runner.h"
 #include "study/worker/stage_runner.h"
 #include "table/member/member_worker.h"
@@ -16,6 +17,14 @@ void MergeStagedListings(const std::deque<StageRunner>& stages, AttemptReport& r
   ObservedFile& merged = *std::ranges::find(report.files, kStagedListingPath, &ObservedFile::path);
   merged.digest = 0;
   for (const StageRunner& stage : stages) merged.digest += stage.runner().DescribeStagedListing().digest;
+}
+
+// The result begins at `result_offset` of `output`.
+void ReplaceStandardOutput(const TypePtr& type, ByteView packed_field, size_t result_offset, Bytes& output) {
+  const ByteView field =
+      LocateField(type, ByteView(output).subspan(result_offset), kStandardOutputField).bytes;
+  const auto begin = output.begin() + (field.data() - output.data());
+  output.insert(output.erase(begin, begin + std::ssize(field)), packed_field.begin(), packed_field.end());
 }
 
 // Varies the numbers of a member's input, for the check of a site.
@@ -73,10 +82,13 @@ int RunStudyWorker(const ProcessContext& context, const std::string& thread_sett
   };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView packed, Bytes& output) {
     const std::optional<StageInput> input = UnpackStageInput(packed);
+    const size_t result_offset = output.size();
     ExecutionOutcome outcome =
         input ? stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output)
               : RunFold(packed.subspan(kArrayLengthSize + 1), {*blobs, write_blob}, output);
     if (!input) outcome.observation.emplace();
+    if (input && !input->saved_standard_output.empty() && outcome.kind == ExecutionOutcome::Kind::kSuccess)
+      ReplaceStandardOutput(outcome.result_type, input->saved_standard_output, result_offset, output);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess) MergeStagedListings(stages, *outcome.observation);
     worker.LogSiteProblem(outcome);
     return outcome;

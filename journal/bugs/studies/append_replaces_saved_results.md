@@ -1,0 +1,20 @@
+# Append replaces saved results
+
+Class: lost data. Found by: a tester of release 0.5.0.
+Test: `tests/cases/bugs/studies/append_replaces_saved_results.sh`.
+
+## Symptom
+
+One appended event replaced its stochastic spin-up and every saved event of that basin, with status 0.
+
+## Cause
+
+Whether a row was provisional was derived from the current study, so an append made saved rows provisional again.
+
+## Fix
+
+The log records final results (../../final-results.md). A repetition of one must be equal. Otherwise the run stops, and names `--accept-changes`.
+
+## Cost
+
+Such an append needs a second command.
