@@ -14,6 +14,7 @@ OLD_FORMAT_READERS = {
     "ensemble/observer/input_file_monitor.h",
     "ensemble/protocol/checkpoint_messages.h",
     "export/run_results.cc",
+    "launcher/config/store_locations.cc",
     "launcher/ownership/run_selection.cc",
     "launcher/takeover/holder_directory.cc",
     "result_log/reader/stored_runs.cc",

@@ -414,3 +414,84 @@ def test_stored_field_of_a_member_with_side_effects_is_checked(study, workspace)
     job = study.run_job(row_count=24, home={"workers": 1}, away={"workers": 2, "program": [other]})
     assert "does not reproduce" not in job.read_output()
     study.check_depths()
+
+
+def run_copy(study, workspace, name, *options):
+    """Repeats the command of study.job in another output directory."""
+    arguments = [str(word) for word in study.job.process.args[1:]]
+    arguments[arguments.index("--output") + 1] = name
+    return workspace.run_metacomm(arguments[0], *options, *arguments[1:])
+
+
+@pytest.mark.parametrize("cleaned_name, kept_name", [("output", "second"), ("second", "output")])
+def test_resumed_copy_and_original_keep_their_fields_without_each_other(
+    study, workspace, ssh_site, cleaned_name, kept_name
+):
+    job = study.run_job(away=ssh_site)
+    shutil.copytree(
+        job.output_directory, workspace.directory / "second", ignore=shutil.ignore_patterns("run")
+    )
+    run_copy(study, workspace, "second")
+    workspace.run_metacomm("clean", cleaned_name)
+    workspace.run_metacomm("verify", kept_name, "--stored-fields")
+    workspace.run_metacomm("clean", kept_name)
+    assert study.list_originals() == []
+
+
+def test_directory_from_another_file_system_is_cleaned_with_the_printed_option(study, workspace, ssh_site):
+    job = study.run_job(away=ssh_site)
+    shutil.copytree(
+        job.output_directory, workspace.directory / "second", ignore=shutil.ignore_patterns("run")
+    )
+    shutil.rmtree(job.output_directory)
+    assert "clean second --shared" in workspace.run_metacomm("clean", "second", expected_status=2).stderr
+    run_copy(study, workspace, "second")
+    assert "clean second --shared" in workspace.run_metacomm("clean", "second").stdout
+    assert len(study.list_originals()) == 16
+    workspace.run_metacomm("clean", "second", "--shared")
+    assert study.list_originals() == []
+
+
+def test_directory_whose_run_was_adopted_cannot_clean(study, workspace, ssh_site):
+    job = study.run_job(away=ssh_site)
+    shutil.copytree(
+        job.output_directory, workspace.directory / "second", ignore=shutil.ignore_patterns("run")
+    )
+    run_copy(study, workspace, "second", "--adopt")
+    assert "has continued the run" in workspace.run_metacomm("clean", "output", expected_status=1).stderr
+    workspace.run_metacomm("verify", "second", "--stored-fields")
+
+
+def test_earlier_store_is_collected_and_cleaned(study, workspace, ssh_site):
+    study.run_job(away=ssh_site)
+    discarded_paths = study.list_originals("3-*")
+    workspace.run_metacomm("retry", "output", "--units", "3")
+    study.run_job(away=ssh_site | {"store_directory": workspace.directory / "scratch"})
+    assert [path.exists() for path in discarded_paths] == [False, False]
+    study.check_depths()
+    workspace.run_metacomm("clean", "output")
+    assert study.list_originals() == []
+
+
+def test_run_with_a_lost_field_has_status_1_until_it_is_retried_or_cleaned(study, workspace, ssh_site):
+    study.run_job(away=ssh_site)
+    study.list_originals("5-*-0")[0].unlink()
+    assert "1 members have lost a field" in study.run_job(1, away=ssh_site).read_output()
+    workspace.run_metacomm("retry", "output", "--lost-fields")
+    study.run_job(away=ssh_site)
+    study.check_depths()
+    workspace.run_metacomm("clean", "output")
+    study.run_job(away=ssh_site)
+
+
+def test_fields_of_a_removed_site_are_discarded_only_with_the_printed_option(study, workspace, ssh_site):
+    study.run_job(away=ssh_site)
+    workspace.write_file("one_site.toml", '[[site]]\nname = "home"\nworkers = 1\n')
+    arguments = [str(word) for word in study.job.process.args[1:]]
+    arguments[arguments.index("--config") + 1] = "one_site.toml"
+    assert "stored fields are unavailable: site away" in workspace.run_metacomm(*arguments).stderr
+    completed = workspace.run_metacomm("retry", "output", "--lost-fields", expected_status=1)
+    assert "retry output --unavailable-fields" in completed.stderr
+    assert workspace.run_metacomm("retry", "output", "--unavailable-fields").stdout.startswith("8 saved")
+    workspace.run_metacomm(*arguments)
+    study.check_depths()

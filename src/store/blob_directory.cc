@@ -1,12 +1,14 @@
 #include "store/blob_directory.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cinttypes>
-#include <filesystem>
 
+#include "base/checksum.h"
+#include "base/files/pinned_directory.h"
 #include "base/text.h"
-#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -17,6 +19,7 @@ constexpr uint64_t kRecordStride = kChecksumSize + kBlobChunkSize;
 constexpr uint64_t kUnitsPerDirectory = 4096;
 constexpr const char* kIncomingDirectory = "/incoming";
 constexpr std::string_view kCopyExtension = ".copy";
+constexpr std::string_view kOwnerPrefix = "owner-";
 
 std::string FormatBlobName(const BlobId& id) {
   return fmt::format("{}-{}-{}-{}-{}", id.unit_id, id.generation, id.field_index, FormatBlobDigest(id.digest),
@@ -50,77 +53,135 @@ void CreateEntry(FileSystem& file_system, const std::string& path, const std::fu
   }
 }
 
-}  // namespace
-
-std::string GetStoreDirectory(const JobDescription& job, SiteIndex site, uint64_t run_id,
-                              const std::string& agent_directory) {
-  const SiteDescription& description = job.sites.at(site);
-  if (description.store_directory.empty())
-    return fmt::format("{}/{}/{}-{:016x}", agent_directory, kStoresDirectory, description.name, run_id);
-  return fmt::format("{}/{}-store-{:016x}", description.store_directory, description.name,
-                     run_id ^ job.directory_salt);
-}
-
-std::string GetStoreDirectory(const ProcessContext& context) {
-  return GetStoreDirectory(context.job, context.site, context.run.id,
-                           std::filesystem::path(context.data_directory).parent_path().parent_path());
-}
-
-std::string BlobDirectory::GetBlobPath(const BlobFile& file) const {
-  return fmt::format("{}/{}/{}{}", path_, file.id.unit_id / kUnitsPerDirectory, FormatBlobName(file.id),
+std::string GetBlobPath(const std::string& store_path, const BlobFile& file) {
+  return fmt::format("{}/{}/{}{}", store_path, file.id.unit_id / kUnitsPerDirectory, FormatBlobName(file.id),
                      file.is_copy ? kCopyExtension : "");
 }
 
-std::optional<BlobChunk> BlobDirectory::ReadChunk(const BlobId& id, uint64_t index) const {
-  if (index >= id.CountChunks()) return std::nullopt;
-  for (const bool is_copy : {false, true}) {
-    try {
-      const std::unique_ptr<File> file = file_system_.OpenFile(GetBlobPath({id, is_copy}), OpenMode::kRead);
-      if (!file) continue;
-      Bytes record(kChecksumSize + id.GetChunkSize(index));
-      if (file->Read(index * kRecordStride, record) != record.size()) continue;
-      const SharedBytes bytes(std::move(record));
-      BlobChunk chunk{LoadBigEndian<uint64_t>(bytes.data()),
-                      bytes.Slice(bytes.view().subspan(kChecksumSize))};
-      if (IsValidChunk(id, index, chunk)) return chunk;
-    } catch (const Error& error) {
-      LogMessage(error.what());
-    }
-  }
-  return std::nullopt;
+std::optional<BlobChunk> ReadChunkRecord(File& file, const BlobId& id, uint64_t index) {
+  Bytes record(kChecksumSize + id.GetChunkSize(index));
+  if (file.Read(index * kRecordStride, record) != record.size()) return std::nullopt;
+  const SharedBytes bytes(std::move(record));
+  BlobChunk chunk{LoadBigEndian<uint64_t>(bytes.data()), bytes.Slice(bytes.view().subspan(kChecksumSize))};
+  return IsValidChunk(id, index, chunk) ? std::optional(std::move(chunk)) : std::nullopt;
 }
 
-bool BlobDirectory::HasOriginal(const BlobId& id) const {
-  return file_system_.OpenFile(GetBlobPath({id}), OpenMode::kRead) != nullptr;
-}
+}  // namespace
 
-void BlobDirectory::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) const {
-  const std::string path = GetBlobPath({id, true});
-  CreateEntry(file_system_, path,
-              [&] { WriteRecord(*file_system_.OpenFile(path, OpenMode::kWrite), index, chunk); });
-}
-
-void BlobDirectory::RemoveBlob(const BlobFile& file) const { file_system_.RemoveFile(GetBlobPath(file)); }
-
-std::vector<BlobFile> BlobDirectory::ListBlobs() const {
-  std::vector<BlobFile> files;
-  for (const std::string& group : file_system_.ListDirectory(path_)) {
+void BlobDirectory::AppendBlobFiles(const std::string& store_path, std::vector<BlobFile>& files) const {
+  for (const std::string& group : file_system_.ListDirectory(store_path)) {
     if (!ParseNumber<uint64_t>(group)) continue;
-    const std::string group_path = fmt::format("{}/{}", path_, group);
+    CountProgress();
+    const std::string group_path = fmt::format("{}/{}", store_path, group);
     for (const std::string& name : file_system_.ListDirectory(group_path)) {
       const std::optional<BlobId> id = ParseBlobName(name);
       if (!id) continue;
       const BlobFile file{*id, name.ends_with(kCopyExtension)};
-      if (GetBlobPath(file) == fmt::format("{}/{}", group_path, name)) files.push_back(file);
+      if (GetBlobPath(store_path, file) == fmt::format("{}/{}", group_path, name)) files.push_back(file);
     }
   }
+}
+
+std::vector<std::string> BlobDirectory::ListPaths(bool includes_foreign_paths) const {
+  std::vector<std::string> paths = {path_};
+  std::ranges::copy(earlier_stores_.owned_paths, std::back_inserter(paths));
+  if (includes_foreign_paths) std::ranges::copy(earlier_stores_.foreign_paths, std::back_inserter(paths));
+  return paths;
+}
+
+bool BlobDirectory::HasEntries() const {
+  return std::ranges::any_of(
+      ListPaths(true), [&](const std::string& path) { return !file_system_.ListDirectory(path).empty(); });
+}
+
+std::optional<BlobChunk> BlobDirectory::ReadChunk(const BlobId& id, uint64_t index) const {
+  if (index >= id.CountChunks()) return std::nullopt;
+  std::exception_ptr read_error;
+  for (const std::string& path : ListPaths(true)) {
+    for (const bool is_copy : {false, true}) {
+      try {
+        const auto file = file_system_.OpenFile(GetBlobPath(path, {id, is_copy}), OpenMode::kRead);
+        if (auto chunk = file ? ReadChunkRecord(*file, id, index) : std::nullopt) return chunk;
+      } catch (const Error&) {
+        if (!read_error) read_error = std::current_exception();
+      }
+    }
+  }
+  if (read_error) std::rethrow_exception(read_error);
+  return std::nullopt;
+}
+
+bool BlobDirectory::HasOriginal(const BlobId& id) const {
+  return file_system_.OpenFile(GetBlobPath(path_, {id}), OpenMode::kRead) != nullptr;
+}
+
+void BlobDirectory::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) const {
+  const std::string path = GetBlobPath(path_, {id, true});
+  CreateEntry(file_system_, path,
+              [&] { WriteRecord(*file_system_.OpenFile(path, OpenMode::kWrite), index, chunk); });
+}
+
+void BlobDirectory::RemoveBlob(const BlobFile& file) const {
+  CountProgress();
+  for (const std::string& path : ListPaths(false)) file_system_.RemoveFile(GetBlobPath(path, file));
+}
+
+std::vector<BlobFile> BlobDirectory::ListBlobs() const {
+  std::vector<BlobFile> files;
+  AppendBlobFiles(path_, files);
+  // A file system that the site has left may be failing.
+  for (const std::string& path : earlier_stores_.owned_paths)
+    TryStorageOperation([&] { AppendBlobFiles(path, files); });
   return files;
+}
+
+void BlobDirectory::LinkForeignBlobs() const {
+  for (const std::string& foreign_path : earlier_stores_.foreign_paths) {
+    const std::string marker_path =
+        fmt::format("{}/linked-{:016x}", path_, ComputeChecksum(AsBytes(foreign_path)));
+    TryStorageOperation([&] {
+      if (ReadFileIfExists(marker_path, file_system_)) return;
+      std::vector<BlobFile> files;
+      AppendBlobFiles(foreign_path, files);
+      std::set<std::string> groups;
+      for (const BlobFile& file : files) {
+        if (file.is_copy) continue;
+        CountProgress();
+        const std::string path = GetBlobPath(path_, file);
+        if (groups.insert(GetParentDirectory(path)).second)
+          file_system_.CreateDirectories(GetParentDirectory(path));
+        if (link(GetBlobPath(foreign_path, file).c_str(), ResolvePinnedPath(path).c_str()) != 0 &&
+            errno != EEXIST && errno != ENOENT)
+          ThrowSystemError("link " + path);
+      }
+      for (const std::string& group : groups) file_system_.SyncDirectory(group);
+      if (!groups.empty()) ReplaceFile(marker_path, foreign_path, {}, file_system_);
+    });
+  }
+}
+
+void BlobDirectory::WriteOwner(const std::string& host, const std::string& origin_location) const {
+  for (const std::string& path : ListPaths(false)) {
+    TryStorageOperation([&] {
+      if (!file_system_.ListDirectory(path).empty())
+        ReplaceFile(fmt::format("{}/{}{}", path, kOwnerPrefix, host), origin_location, {}, file_system_);
+    });
+  }
+}
+
+std::map<std::string, std::string> BlobDirectory::ReadOwners() const {
+  std::map<std::string, std::string> owners;
+  for (const std::string& name : file_system_.ListDirectory(path_)) {
+    if (name.starts_with(kOwnerPrefix) && !IsTemporaryPath(name))
+      owners[name.substr(kOwnerPrefix.size())] = ReadFile(fmt::format("{}/{}", path_, name), file_system_);
+  }
+  return owners;
 }
 
 BlobDirectory::Writer::Writer(const BlobDirectory& directory, const BlobId& id, uint64_t writer_id)
     : file_system_(directory.file_system_),
       store_path_(directory.path_),
-      blob_path_(directory.GetBlobPath({id})),
+      blob_path_(GetBlobPath(directory.path_, {id})),
       temporary_path_(
           fmt::format("{}{}/{}.{}", store_path_, kIncomingDirectory, FormatBlobName(id), writer_id)) {
   CreateEntry(file_system_, temporary_path_,

@@ -1,8 +1,11 @@
 // The files of one store (docs/internals/store.md). Several processes and hosts may use it at once.
 #pragma once
 
+#include <atomic>
+
 #include "base/files/file_system.h"
 #include "store/blob_reference.h"
+#include "store/store_location.h"
 
 namespace metacomm {
 
@@ -17,21 +20,24 @@ struct BlobFile {
 // The path of a temporary file, and its size.
 using UnfinishedWrite = std::pair<std::string, uint64_t>;
 
-// Returns the store of `site` for the processes whose agent has `agent_directory`.
-std::string GetStoreDirectory(const JobDescription& job, SiteIndex site, uint64_t run_id,
-                              const std::string& agent_directory);
-// For a worker or a gateway.
-std::string GetStoreDirectory(const ProcessContext& context);
-
 // The methods block, and throw the errors of FileSystem unless stated otherwise.
 class BlobDirectory {
  public:
-  BlobDirectory(FileSystem& file_system, std::string path)
-      : file_system_(file_system), path_(std::move(path)) {}
+  // New files go to `path`. Those of earlier_stores.owned_paths count as its own, and the others are only
+  // read. The methods that handle many files add to `progress_count` as they go.
+  BlobDirectory(FileSystem& file_system, std::string path, EarlierStores earlier_stores = {},
+                std::atomic<uint32_t>* progress_count = nullptr)
+      : file_system_(file_system),
+        path_(std::move(path)),
+        earlier_stores_(std::move(earlier_stores)),
+        progress_count_(progress_count) {}
 
   const std::string& path() const { return path_; }
+  // Whether any of its paths has an entry.
+  bool HasEntries() const;
 
-  // Returns nullopt if the chunk is missing, damaged or unreadable, both in the original and in a copy.
+  // Returns nullopt if the chunk is missing or damaged, both in the original and in a copy. Throws if a file
+  // that may have it cannot be read.
   std::optional<BlobChunk> ReadChunk(const BlobId& id, uint64_t index) const;
   bool HasOriginal(const BlobId& id) const;
   // It is not synced.
@@ -68,11 +74,25 @@ class BlobDirectory {
   void WriteToken(uint16_t gateway_index, uint64_t token) const;
   uint64_t ReadToken(uint16_t gateway_index) const;
 
+  // Records, in each owned path that exists, that the job of `origin_location` has used it on `host`.
+  void WriteOwner(const std::string& host, const std::string& origin_location) const;
+  // Returns the origin locations by host.
+  std::map<std::string, std::string> ReadOwners() const;
+  // Makes hard links to the originals of each foreign path, once, so that their owner's deletions do not
+  // reach this store. They stay readable at their paths if the file system refuses that.
+  void LinkForeignBlobs() const;
+
  private:
-  std::string GetBlobPath(const BlobFile& file) const;
+  std::vector<std::string> ListPaths(bool includes_foreign_paths) const;
+  void AppendBlobFiles(const std::string& store_path, std::vector<BlobFile>& files) const;
+  void CountProgress() const {
+    if (progress_count_ != nullptr) ++*progress_count_;
+  }
 
   FileSystem& file_system_;
   const std::string path_;
+  const EarlierStores earlier_stores_;
+  std::atomic<uint32_t>* const progress_count_;
 };
 
 }  // namespace metacomm

@@ -44,8 +44,10 @@ class MasterStore {
                          std::function<void(std::optional<SharedBytes>)> handle_contents) = 0;
   virtual StoreUsage GetUsage(SiteIndex site) const = 0;
   // `handle_loss` is called when a read anywhere has found no intact copy of a blob that a saved result
-  // references and that is not released. It may be called again for the same blob.
-  virtual void SetLossHandler(std::function<void(const BlobReference&)> handle_loss) = 0;
+  // references and that is not released. It may be called again for the same blob. Unless `is_lost`, a store
+  // of its site has not answered or cannot read it, so it may still be intact.
+  using LossHandler = std::function<void(const BlobReference& reference, bool is_lost)>;
+  virtual void SetLossHandler(LossHandler handle_loss) = 0;
 };
 
 }  // namespace metacomm

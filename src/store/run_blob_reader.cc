@@ -15,26 +15,57 @@
 
 namespace metacomm {
 
-LocalStores::LocalStores(const std::string& output_directory, const JobDescription& job)
-    : run_id(ReadRunFile(output_directory).value_or(RunFile()).run.id),
-      fetched(GetPosixFileSystem(),
-              fmt::format("{}/{}/fetched-{:016x}", output_directory, kStoresDirectory, run_id)),
-      sites(job.sites.size()) {
+LocalStores::LocalStores(const std::string& output_directory)
+    : job(ParseJobDescription(ReadFile(fmt::format("{}/{}/{}", output_directory, kJobDirectory, kJobFile)))),
+      locations(job.stores) {
+  const LogState state = ReadStoreState(output_directory);
+  run_id = ReadRunFile(output_directory).value_or(RunFile{.run = {state.run_id}}).run.id;
+  fetched_path = fmt::format("{}/{}/fetched-{:016x}", output_directory, kStoresDirectory, run_id);
+  MergeStoreLocations(locations, state.stores.locations);
+  site_names = state.stores.site_names;
+  while (site_names.size() < job.sites.size()) site_names.push_back(job.sites[site_names.size()].name);
+  sites.resize(site_names.size());
   for (size_t site = 0; site < sites.size(); ++site) {
-    const std::string path = GetStoreDirectory(job, site, run_id, output_directory),
-                      origin_path = GetStoreDirectory(job, site, run_id, job.origin_directory);
-    sites[site].emplace_back(GetPosixFileSystem(), path);
+    const auto add_path = [&](const std::string& path) {
+      if (std::ranges::count(sites[site], path, &BlobDirectory::path) == 0)
+        sites[site].emplace_back(GetPosixFileSystem(), path);
+    };
     // A reader may have been given a replica's directory.
-    if (!job.origin_directory.empty() && origin_path != path)
-      sites[site].emplace_back(GetPosixFileSystem(), origin_path);
+    for (const std::string& directory : {output_directory, job.origin_directory}) {
+      if (directory.empty()) continue;
+      if (site < job.sites.size()) add_path(GetStoreDirectory(job, site, run_id, directory));
+      for (const StoreLocation& location : locations) {
+        if (location.site == site_names[site] &&
+            (location.parent != StoreLocation::kSiteDirectory || location.access == StoreLocation::kLocal))
+          add_path(GetStoreDirectory(location, run_id, directory));
+      }
+    }
   }
 }
 
+// `metacomm fetch-blobs` tells an error from a loss.
 std::optional<BlobChunk> LocalStores::ReadChunk(const BlobReference& reference, uint64_t index) const {
+  const auto read_chunk = [&](const BlobDirectory& directory) -> std::optional<BlobChunk> {
+    try {
+      return directory.ReadChunk(reference.id, index);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  };
   for (const BlobDirectory& directory : sites.at(reference.site)) {
-    if (std::optional<BlobChunk> chunk = directory.ReadChunk(reference.id, index)) return chunk;
+    if (std::optional<BlobChunk> chunk = read_chunk(directory)) return chunk;
   }
-  return fetched.ReadChunk(reference.id, index);
+  return read_chunk(GetFetchedStore());
+}
+
+bool LocalStores::HasOriginal(const BlobReference& reference) const {
+  return std::ranges::any_of(sites.at(reference.site), [&](const BlobDirectory& directory) {
+    try {
+      return directory.HasOriginal(reference.id);
+    } catch (const Error&) {
+      return false;
+    }
+  });
 }
 
 void ThrowFetchFailure(const FetchFailure& failure) {
@@ -45,8 +76,7 @@ void ThrowFetchFailure(const FetchFailure& failure) {
 RunBlobReader::RunBlobReader(std::string output_directory, std::string metacomm_path)
     : output_directory_(std::move(output_directory)),
       metacomm_path_(std::move(metacomm_path)),
-      stores_(output_directory_, ParseJobDescription(ReadFile(
-                                     fmt::format("{}/{}/{}", output_directory_, kJobDirectory, kJobFile)))) {}
+      stores_(output_directory_) {}
 
 void RunBlobReader::ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                               const std::function<void(ByteView)>& consume) {
@@ -56,17 +86,14 @@ void RunBlobReader::ReadRange(const BlobReference& reference, uint64_t offset, u
     for (const FetchFailure& failure : RunFetchCommand({{reference}})) ThrowFetchFailure(failure);
     if (const std::optional<BlobChunk> chunk = stores_.ReadChunk(reference, index)) return chunk->contents;
     throw BlobUnavailable(ErrorCode::kSystem, reference,
-                          "its copy in " + stores_.fetched.path() + " is unreadable");
+                          "its copy in " + stores_.fetched_path + " is unreadable");
   });
 }
 
 std::vector<FetchFailure> RunBlobReader::FetchBlobs(std::vector<BlobReference> references) {
   const std::lock_guard lock(mutex_);
   std::erase_if(references, [&](const BlobReference& reference) {
-    return fetched_blobs_.contains(reference.id) ||
-           std::ranges::any_of(stores_.sites.at(reference.site), [&](const BlobDirectory& directory) {
-             return directory.HasOriginal(reference.id);
-           });
+    return fetched_blobs_.contains(reference.id) || stores_.HasOriginal(reference);
   });
   if (references.empty()) return {};
   std::vector<FetchFailure> failures = RunFetchCommand({references});

@@ -10,30 +10,36 @@ namespace metacomm {
 
 // The standard input of `metacomm fetch-blobs DIR`, which has the code for ssh that the library lacks.
 struct FetchRequest {
+  // kVerify reads the originals at their sites, and kFind only lists them there. Neither copies anything.
+  enum Mode : uint8_t { kCopy, kVerify, kFind };
   std::vector<BlobReference> references;
-  bool only_verifies = false;  // The originals are read at their sites, and nothing is copied.
-  METACOMM_FIELDS(references, only_verifies)
+  Mode mode = kCopy;
+  METACOMM_FIELDS(references, mode)
 };
 
 // Its standard output is a list of these.
 struct FetchFailure {
   BlobReference reference;
-  bool is_lost = false;  // Otherwise a host that may have it has not answered.
+  bool is_lost = false;  // Otherwise a store that may have it has not answered, or cannot read it.
   std::string message;
   METACOMM_FIELDS(reference, is_lost, message)
 };
 
 // The stores that a reader of `output_directory` opens itself.
 struct LocalStores {
-  LocalStores(const std::string& output_directory, const JobDescription& job);
+  explicit LocalStores(const std::string& output_directory);
 
-  // Returns nullopt unless the blob's site or `fetched` has the chunk.
+  // Returns nullopt unless the chunk can be read from the blob's site or from fetched_path.
   std::optional<BlobChunk> ReadChunk(const BlobReference& reference, uint64_t index) const;
+  bool HasOriginal(const BlobReference& reference) const;
+  BlobDirectory GetFetchedStore() const { return {GetPosixFileSystem(), fetched_path}; }
 
+  JobDescription job;
   uint64_t run_id = 0;
-  BlobDirectory fetched;  // Has what was copied from the sites.
-  std::vector<std::vector<BlobDirectory>>
-      sites;  // They need not exist. The first is that of `output_directory`.
+  std::vector<std::string> site_names;
+  std::vector<StoreLocation> locations;           // Of the job and of the log.
+  std::string fetched_path;                       // Has what was copied from the sites.
+  std::vector<std::vector<BlobDirectory>> sites;  // They need not exist.
 };
 
 // Reads the stores that this host sees, and copies other blobs into the output directory first. That needs no
@@ -47,10 +53,6 @@ class RunBlobReader : public BlobReader {
                  const std::function<void(ByteView)>& consume) override;
   // Copies many blobs at a time, from all sites at once, and shows the progress on a terminal.
   std::vector<FetchFailure> FetchBlobs(std::vector<BlobReference> references);
-  // Returns the blobs whose originals are not intact.
-  std::vector<FetchFailure> VerifyBlobs(std::vector<BlobReference> references) const {
-    return RunFetchCommand({std::move(references), true});
-  }
 
  private:
   std::vector<FetchFailure> RunFetchCommand(const FetchRequest& request) const;

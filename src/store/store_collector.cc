@@ -41,7 +41,24 @@ bool StoreCollector::IsReleased(const BlobId& id) const {
   });
 }
 
-StoreCollector::Verdict StoreCollector::JudgeFile(SiteIndex site, const BlobFile& file) const {
+bool StoreCollector::IsTemporaryAndReleased(const BlobId& id) const {
+  const auto units = released_units_.find(id.field_index);
+  return units != released_units_.end() && units->second.Contains(id.unit_id);
+}
+
+bool StoreCollector::MayBeGivenUp(const BlobId& id) const {
+  if (!keeps_given_up_blobs_ || state_.stores.takeovers.empty()) return false;
+  const bool is_known_generation =
+      id.generation == 0 ||
+      std::ranges::binary_search(state_.generations.generations(), id.generation, {},
+                                 [](const Generation& other) { return other.record.id; });
+  return !is_known_generation ||
+         std::ranges::any_of(state_.stores.takeovers, [&](const TakeoverPoint& point) {
+           return id.generation <= point.generation && !point.saved_units.Contains(id.unit_id);
+         });
+}
+
+StoreCollector::Verdict StoreCollector::JudgeByOwnLog(SiteIndex site, const BlobFile& file) const {
   const BlobId& id = file.id;
   // An earlier master has begun that generation without committing it, and this one may begin it again.
   if (id.generation > state_.generations.GetGeneration()) return Verdict::kUndecided;
@@ -57,6 +74,38 @@ StoreCollector::Verdict StoreCollector::JudgeFile(SiteIndex site, const BlobFile
   const auto reference = std::ranges::find(saved->references, id, &BlobReference::id);
   return reference != saved->references.end() && (reference->site == site || file.is_copy) ? Verdict::kKeep
                                                                                            : Verdict::kDelete;
+}
+
+StoreCollector::Verdict StoreCollector::JudgeFile(SiteIndex site, const BlobFile& file) const {
+  const Verdict verdict = JudgeByOwnLog(site, file);
+  if (verdict != Verdict::kDelete) return verdict;
+  if (file.is_copy || IsTemporaryAndReleased(file.id)) return Verdict::kDeleteRecomputable;
+  return MayBeGivenUp(file.id) ? Verdict::kKeep : Verdict::kDelete;
+}
+
+void StoreCollector::JudgeUndecidedFiles(SiteIndex site, Gateway& gateway) {
+  const std::map<BlobFile, uint64_t> deferred_files = std::exchange(gateway.deferred_files, {});
+  std::erase_if(gateway.undecided_files, [&](const BlobFile& file) {
+    const Verdict verdict = JudgeFile(site, file);
+    if (verdict == Verdict::kUndecided) return false;
+    if (verdict == Verdict::kKeep) {
+      gateway.kept_files.insert(file);
+      return true;
+    }
+    const auto deferred = deferred_files.find(file);
+    const uint64_t position = deferred != deferred_files.end() ? deferred->second : state_.end_position;
+    if (verdict == Verdict::kDelete && position > following_site_.position) {
+      gateway.deferred_files.emplace(file, position);
+      return false;
+    }
+    gateway.garbage.emplace_back(state_.end_position, file);
+    return true;
+  });
+}
+
+bool StoreCollector::HasGarbage(const Gateway& gateway) const {
+  return !gateway.garbage.empty() || !gateway.deleted_files.empty() || gateway.has_more_files ||
+         (!gateway.deferred_files.empty() && !following_site_.is_lost);
 }
 
 void StoreCollector::ReconsiderUnits(uint64_t begin, uint64_t end) {
@@ -108,11 +157,13 @@ StoreDirective StoreCollector::HandleReport(const StoreReport& report, TimePoint
   if (report.gateway.site >= job_.sites.size())
     throw Error(ErrorCode::kProtocol, "the report of a store names an unknown site");
   ApplyNewGenerations();
-  for (const BlobReference& reference : report.lost_blobs) {
-    const SavedBlobs* saved = FindSavedBlobs(reference.id.unit_id);
-    if (handle_loss_ && saved != nullptr && std::ranges::count(saved->references, reference) > 0 &&
-        !IsReleased(reference.id))
-      handle_loss_(reference);
+  for (const bool is_lost : {true, false}) {
+    for (const BlobReference& reference : is_lost ? report.lost_blobs : report.unavailable_blobs) {
+      const SavedBlobs* saved = FindSavedBlobs(reference.id.unit_id);
+      if (handle_loss_ && saved != nullptr && std::ranges::count(saved->references, reference) > 0 &&
+          !IsReleased(reference.id))
+        handle_loss_(reference, is_lost);
+    }
   }
   Gateway& gateway = gateways_[report.gateway];
   const bool is_in_session = gateway.session != 0 && gateway.session == report.session;
@@ -127,12 +178,7 @@ StoreDirective StoreCollector::HandleReport(const StoreReport& report, TimePoint
     gateway.sequence = report.sequence;
     gateway.received_listing_count = std::exchange(gateway.directed_listing_count, listing_count_);
     gateway.undecided_files.insert(report.added_files.begin(), report.added_files.end());
-    std::erase_if(gateway.undecided_files, [&](const BlobFile& file) {
-      const Verdict verdict = JudgeFile(report.gateway.site, file);
-      if (verdict == Verdict::kKeep) gateway.kept_files.insert(file);
-      if (verdict == Verdict::kDelete) gateway.garbage.emplace_back(state_.end_position, file);
-      return verdict != Verdict::kUndecided;
-    });
+    JudgeUndecidedFiles(report.gateway.site, gateway);
     gateway.deleted_files.clear();
     for (; !gateway.garbage.empty() && gateway.garbage.front().first <= committed_position_ &&
            gateway.deleted_files.size() < kMaxDeletedFileCount;
@@ -174,8 +220,7 @@ bool StoreCollector::HasReportedSince(SiteIndex site, TimePoint time) const {
 bool StoreCollector::HasPendingDeletions(SiteIndex site) const {
   return std::ranges::any_of(gateways_, [&](const auto& entry) {
     const Gateway& gateway = entry.second;
-    return entry.first.site == site && !gateway.is_passive &&
-           (!gateway.garbage.empty() || !gateway.deleted_files.empty() || gateway.has_more_files);
+    return entry.first.site == site && !gateway.is_passive && HasGarbage(gateway);
   });
 }
 
@@ -183,8 +228,8 @@ bool StoreCollector::IsSettled(TimePoint live_time, TimePoint time) const {
   return std::ranges::all_of(gateways_, [&](const auto& entry) {
     const Gateway& gateway = entry.second;
     return gateway.report_time < live_time || gateway.is_passive ||
-           (gateway.report_time >= time && gateway.garbage.empty() && gateway.deleted_files.empty() &&
-            !gateway.has_more_files && gateway.received_listing_count == listing_count_);
+           (gateway.report_time >= time && !HasGarbage(gateway) &&
+            gateway.received_listing_count == listing_count_);
   });
 }
 

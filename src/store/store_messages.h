@@ -84,8 +84,9 @@ struct StoreReport {
   StoreUsage usage;
   std::vector<BlobFile> added_files;  // Not yet reported in this session.
   bool has_more_files = false;
-  std::vector<BlobReference> lost_blobs;
-  METACOMM_FIELDS(gateway, session, sequence, is_passive, usage, added_files, has_more_files, lost_blobs)
+  std::vector<BlobReference> lost_blobs, unavailable_blobs;
+  METACOMM_FIELDS(gateway, session, sequence, is_passive, usage, added_files, has_more_files, lost_blobs,
+                  unavailable_blobs)
 };
 
 struct StoreDirective {

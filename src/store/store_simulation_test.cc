@@ -36,12 +36,13 @@ class StoreDisk : public SimulatedFileSystem {
 struct Coverage {
   uint64_t direct_write_count = 0, upload_count = 0, refusal_count = 0, interrupted_write_count = 0;
   uint64_t losing_result_count = 0, late_result_count = 0, remote_chunk_count = 0, loss_count = 0;
+  uint64_t unavailable_count = 0;
 };
 
 class StoreSimulation {
  public:
   StoreSimulation(uint64_t seed, Coverage& coverage)
-      : random_(seed), has_faults_(seed % 4 != 0), coverage_(coverage) {
+      : random_(seed), has_faults_(seed % 4 != 0), has_following_site_(seed % 3 == 0), coverage_(coverage) {
     job_.reissue_timeout = 3s;
     for (SiteIndex site = 0; site < kSiteCount; ++site) {
       SiteDescription& description = job_.sites.emplace_back();
@@ -188,6 +189,7 @@ class StoreSimulation {
     if (rank == ranks_.end()) return;
     const auto* report = std::get_if<StoreReport>(&message);
     if (report == nullptr) return rank->client->HandleMessage(gateway.index, message);
+    if (has_following_site_) collector_->SetFollowingSiteProgress({followed_.state.end_position});
     Send(connection, gateway, collector_->HandleReport(*report, now_));
   }
 
@@ -249,8 +251,12 @@ class StoreSimulation {
     if (!rank.is_master) return;
     log_ = committed_;
     collector_.emplace(job_, log_.state, 1 + (random_() >> 12));
-    collector_->SetLossHandler(
-        [this](const BlobReference& reference) { reported_losses_.insert(reference.id); });
+    collector_->SetLossHandler([this](const BlobReference& reference, bool is_lost) {
+      coverage_.unavailable_count += is_lost ? 0 : 1;
+      if (!is_lost) return;
+      EXPECT_TRUE(damaged_blobs_.contains(reference.id)) << "an intact blob is reported as lost";
+      reported_losses_.insert(reference.id);
+    });
     collector_->ReleaseUnits(log_.released_units, std::nullopt);
     Commit();
   }
@@ -386,6 +392,7 @@ class StoreSimulation {
     if (Draw(40) == 0) DiscardUnit(unit_id);
     if (Draw(80) == 0 && log_.state.saved_units.Contains(unit_id)) {
       log_.released_units.Insert(unit_id);
+      released_units_.Insert(unit_id);
       ++log_.state.end_position;
       collector_->ReleaseBlobs({log_.references.at(unit_id)});
     }
@@ -429,16 +436,19 @@ class StoreSimulation {
         Commit();
         commit_time_ = now_ + (Draw(4) == 0 ? Draw(2000) : Draw(100)) * 1ms;
       }
+      if (has_following_site_ && (!changes_job || (now_ - TimePoint()) % 4s == 0s)) followed_ = committed_;
       if (Draw(changes_job ? 25 : 500) == 0) CheckOriginals();
     }
   }
 
-  // Either log may be the one that survives.
+  // Any log may be the one that survives. A release does not wait for the following site.
   void CheckOriginals() {
-    for (const Log* log : {&log_, &committed_}) {
+    for (const Log* log : {&log_, &committed_, &followed_}) {
       for (const auto& [unit_id, reference] : log->references) {
         const BlobId& id = reference.id;
-        if (!IsLive(*log, id) || damaged_blobs_.contains(id)) continue;
+        if (!IsLive(*log, id) || damaged_blobs_.contains(id) ||
+            (log == &followed_ && released_units_.Contains(unit_id)))
+          continue;
         const bool is_intact = std::ranges::any_of(disks_, [&, site = reference.site](const auto& disk) {
           const BlobDirectory directory(*disk.second, kStorePath);
           return disk.first == site && directory.HasOriginal(id) &&
@@ -468,7 +478,7 @@ class StoreSimulation {
   }
 
   std::mt19937_64 random_;
-  const bool has_faults_;
+  const bool has_faults_, has_following_site_;
   Coverage& coverage_;
   JobDescription job_;
   TimePoint now_ = TimePoint() + 1h, commit_time_;
@@ -480,9 +490,10 @@ class StoreSimulation {
   std::map<std::tuple<StorePeer, StorePeer, bool>, std::vector<StorePacket>> channels_;
   std::optional<SiteIndex> cut_site_;
   std::multimap<TimePoint, SentResult> results_;
-  Log log_, committed_;
+  Log log_, committed_, followed_;  // The last is that of a following site, which lags by up to 4 s.
   std::optional<StoreCollector> collector_;
   std::set<std::tuple<SiteIndex, BlobId, uint64_t>> crossed_chunks_;
+  RangeSet released_units_;  // In any generation.
   std::set<BlobId> damaged_blobs_, unread_blobs_, reported_losses_;
   uint64_t final_read_count_ = 0;  // Of those in progress.
 };
@@ -504,6 +515,7 @@ TEST(StoreSimulationTest, SavedBlobsSurviveAndAllOthersAreDeleted) {
   EXPECT_GT(coverage.late_result_count, 0U);
   EXPECT_GT(coverage.remote_chunk_count, 0U);
   EXPECT_GT(coverage.loss_count, 0U);
+  EXPECT_GT(coverage.unavailable_count, 0U);
 }
 
 }  // namespace

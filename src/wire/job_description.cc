@@ -19,6 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per
                                                 first_rank, worker_count, transport, abi, address, gateways,
                                                 spare_gateway_count, starts_at_launch, gateway_hosts,
                                                 unobserved, store_directory, store_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreLocation, site, access, host, parent, directory, directory_salt,
+                                   store_salt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteReplica, holder_index, site, host, address, metacomm_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MpiReissueRules, task_tags, result_tags, stop_tags,
@@ -165,6 +167,8 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"is_origin_unchecked", job.is_origin_unchecked},
                                    {"origin_inode", job.origin_inode},
                                    {"metacomm_path", job.metacomm_path},
+                                   {"stores", job.stores},
+                                   {"store_salt", job.store_salt},
                                    {"directory_salt", job.directory_salt}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
@@ -219,6 +223,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.is_origin_unchecked = document.value("is_origin_unchecked", false);
     job.origin_inode = document.value("origin_inode", uint64_t{0});
     job.metacomm_path = document.value("metacomm_path", "");
+    job.stores = document.value("stores", job.stores);
+    job.store_salt = document.value("store_salt", uint64_t{0});
     job.directory_salt = document.value("directory_salt", uint64_t{0});
   } catch (const nlohmann::json::exception& exception) {
     ThrowInvalidJob(exception.what());

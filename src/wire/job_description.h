@@ -69,6 +69,23 @@ struct SiteDescription {
   bool IsSpareGateway(size_t index) const { return index >= GetRegularGatewayCount(); }
 };
 
+// Where a launch has had a store, apart from the run's id (docs/internals/store.md). The log has these, so
+// the fields and their values must not change.
+struct StoreLocation {
+  enum Access : uint8_t { kLocal, kSsh, kManual };
+  // The store is below the output directory, the site's `directory`, or its `store_directory`.
+  enum Parent : uint8_t { kOutputDirectory, kSiteDirectory, kStoreDirectory };
+
+  std::string site;  // Its name.
+  Access access = kLocal;
+  std::string host;  // Empty with kOutputDirectory or kManual.
+  Parent parent = kOutputDirectory;
+  std::string directory;  // Of that setting. With kSsh, it may be relative to the login directory.
+  uint64_t directory_salt = 0, store_salt = 0;  // Of the job that owns the store.
+  bool operator==(const StoreLocation&) const = default;
+  METACOMM_FIELDS(site, access, host, parent, directory, directory_salt, store_salt)
+};
+
 // The gateways of `dialing_site` dial those of `listening_site`.
 struct LinkDescription {
   SiteIndex dialing_site = 0;
@@ -140,7 +157,10 @@ struct JobDescription {
   std::set<std::string> earlier_origins;  // GetOriginLocation of the earlier launches.
   // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.
   uint64_t directory_salt = 0;
-  uint64_t origin_inode = 0;  // Of the output directory. A rename keeps it, and a copy does not.
+  // Changes in a directory that may be a copy, which must not delete blobs from the original's stores.
+  uint64_t store_salt = 0;
+  std::vector<StoreLocation> stores;  // Of this launch, and then of the earlier ones.
+  uint64_t origin_inode = 0;          // Of the output directory. A rename keeps it, and a copy does not.
   // No replica has answered the launcher, so each refuses the launch if it serves another directory.
   bool is_origin_unchecked = false;
   std::string metacomm_path;    // At the master's site, which may have got a portable build.

@@ -79,3 +79,16 @@ def test_invalid_store_is_refused(run_script):
         ("metacomm.map(abs, {'x': [1]}, output='output', store={'depth': 'there'})", "expected 'master'"),
     ]:
         assert message in run_script(call, expected_status=1).stderr
+
+
+def test_pool_with_another_store_is_refused_until_it_recomputes(run_script):
+    script = """
+        with metacomm.Pool(output="output", workers=1, OPTIONS) as pool:
+            print(numpy.asarray(pool.submit(numpy.ones, 3).result()).sum())
+    """
+    run_script(script.replace("OPTIONS", "store={}"))
+    options = "store={'value': 'site'}, "
+    completed = run_script(script.replace("OPTIONS", options + "accept_changes=True"), expected_status=1)
+    assert "has saved results with store={}" in completed.stderr
+    for option in ["recompute=True", ""]:
+        assert run_script(script.replace("OPTIONS", options + option)).stdout == "3.0\n"

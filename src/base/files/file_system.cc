@@ -346,6 +346,16 @@ std::string MakeTemporaryPath(const std::string& path) {
 
 bool IsTemporaryPath(const std::string& path) { return path.find(kTemporaryMarker) != std::string::npos; }
 
+bool TryStorageOperation(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const Error& error) {
+    LogMessage(error.what());
+    return false;
+  }
+}
+
 std::string GetParentDirectory(const std::string& path) {
   const std::string parent = std::filesystem::path(path).parent_path();
   return parent.empty() ? "." : parent;

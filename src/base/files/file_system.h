@@ -2,6 +2,7 @@
 // Unless stated otherwise, a failure throws kSystem with the path in the message.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -90,6 +91,9 @@ void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOpti
 std::string MakeTemporaryPath(const std::string& path);
 // Whether a file name is from MakeTemporaryPath. A process that is killed may leave such a file behind.
 bool IsTemporaryPath(const std::string& path);
+
+// Returns false, and logs the error, if `operation` throws an Error.
+bool TryStorageOperation(const std::function<void()>& operation);
 
 // Returns the directory part of `path`, or "." if it has none.
 std::string GetParentDirectory(const std::string& path);

@@ -76,9 +76,13 @@ bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accept
     WriteCall(path, call);
     return false;
   }
-  if (call.is_table && !recomputes && RefreshLog() && !reader_->state().saved_units.empty()) {
-    if (const std::string refusal = CompareResultOptions(subject, *stored, call); !refusal.empty())
-      throw Error(ErrorCode::kInvalidArgument, refusal);
+  if (!recomputes && call.definition.options != stored->definition.options && RefreshLog() &&
+      !reader_->state().saved_units.empty()) {
+    const LogState& state = reader_->state();
+    const TypePtr type = ParseType(state.types.at(reader_->ReadResult(state.saved_units.front()).type_id));
+    std::string refusal = CompareStores(subject, *type, call);
+    if (refusal.empty() && call.is_table) refusal = CompareResultOptions(subject, *stored, call);
+    if (!refusal.empty()) throw Error(ErrorCode::kInvalidArgument, refusal);
   }
   std::set<std::string> changes = is_sequential ? ListChanges(*stored, call) : std::set<std::string>();
   if (!HaveSameSharedInputs(*stored, call)) changes.insert("shared");

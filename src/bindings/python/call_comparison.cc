@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bindings/python/schema.h"
+#include "store/stored_field.h"
 
 namespace metacomm::python {
 namespace {
@@ -89,6 +90,21 @@ std::string CompareResultOptions(const std::string& subject, const StoredCall& s
     if (units.value(name, value) != value) return format_refusal("units");
   }
   return "";
+}
+
+std::string CompareStores(const std::string& subject, const Type& type, const StoredCall& call) {
+  using nlohmann::json;
+  json saved_store = json::object();
+  for (size_t index = 0; HasStoredFields(type) && index < type.fields().size(); ++index) {
+    if (const StorePolicy policy = GetStorePolicy(type.fields()[index]); policy != StorePolicy::kMaster)
+      saved_store[type.fields()[index].name] = GetStorePolicyName(policy);
+  }
+  const json store = json::parse(call.definition.options).value("store", json::object());
+  if (store == saved_store) return "";
+  return fmt::format(
+      "{} has saved results with store={}, which new ones with store={} cannot join. Restore it, use another "
+      "output directory, or add recompute=True to compute all results again",
+      subject, saved_store.dump(), store.dump());
 }
 
 std::string DescribeCall(const std::string& output_directory, uint64_t first_unit_id) {

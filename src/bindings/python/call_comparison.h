@@ -18,6 +18,8 @@ std::set<std::string> ListChanges(const StoredCall& stored, const StoredCall& ca
 // Returns the refusal if `call` declares results that cannot join those of `stored`, or an empty string.
 std::string CompareResultOptions(const std::string& subject, const StoredCall& stored,
                                  const StoredCall& call);
+// The same if `call` has another `store` than a saved result of `type`.
+std::string CompareStores(const std::string& subject, const Type& type, const StoredCall& call);
 bool HaveSameSharedInputs(const StoredCall& stored, const StoredCall& call);
 
 // The parts of a refusal.

@@ -8,6 +8,7 @@
 #include "cli/launch/manual_options.h"
 #include "cli/launch/study_options.h"
 #include "cli/launch/table_options.h"
+#include "cli/results/lost_fields.h"
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/job_outcome.h"
@@ -128,7 +129,8 @@ CommandAction DefineRun(CLI::App& command) {
     if (options.join_live_run) options.join_live_run(options);
     const int exit_status =
         HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
-    return UpdateSummaryFiles(options.output_directory, exit_status);
+    if (UpdateSummaryFiles(options.output_directory, exit_status) != kExitSuccess) return exit_status;
+    return CheckStoredFieldsExist(options.output_directory) ? exit_status : int{kExitFailure};
   };
 }
 

@@ -1,7 +1,7 @@
 #include <iostream>
 
 #include "cli/command.h"
-#include "launcher/stores/run_stores.h"
+#include "launcher/stores/blob_transfer.h"
 
 namespace metacomm {
 namespace {

@@ -20,7 +20,7 @@ namespace {
 struct RetryArguments {
   std::string directory, stage_name;
   std::optional<std::string> unit_list, site_name;
-  bool selects_lost_fields = false, selects_disputed_units = false;
+  bool selects_lost_fields = false, selects_unavailable_fields = false, selects_disputed_units = false;
   RetryRequest request;
 };
 
@@ -112,6 +112,7 @@ std::optional<RangeSet> SelectRetriedUnits(const RetryArguments& arguments, cons
 
 int RunRetry(RetryArguments arguments) {
   CheckOutputDirectory(arguments.directory);
+  arguments.selects_lost_fields |= arguments.selects_unavailable_fields;
   RunResults results(arguments.directory, UnitScope::kAll);
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
@@ -128,7 +129,8 @@ int RunRetry(RetryArguments arguments) {
       units = {};
       for (const auto& [begin, end] : *request.unit_ranges) units.Insert(begin, end);
     }
-    request.unit_ranges = ListUnitsWithLostFields(results, units).ranges().ToMap();
+    request.unit_ranges =
+        ListUnitsWithLostFields(results, units, arguments.selects_unavailable_fields).ranges().ToMap();
   }
   if (request.revision > state.generations.GetRevision()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--revision {}: the job's latest revision is {}",
@@ -163,6 +165,8 @@ CommandAction DefineRetry(CLI::App& command) {
                    "The units that a site or a resume has saved before it failed its check");
   command.add_flag("--lost-fields", arguments->selects_lost_fields,
                    "The units whose fields with store=site are missing or damaged");
+  command.add_flag("--unavailable-fields", arguments->selects_unavailable_fields,
+                   "The same, and those whose store does not answer or cannot be read");
   command.add_flag("--yes", arguments->request.may_discard_rounds,
                    "Discard the units that were planned from those units, without asking");
   return [arguments] { return RunRetry(*arguments); };

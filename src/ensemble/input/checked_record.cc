@@ -9,16 +9,6 @@
 
 namespace metacomm {
 
-bool TryStorageOperation(const std::function<void()>& operation) {
-  try {
-    operation();
-    return true;
-  } catch (const Error& error) {
-    LogMessage(error.what());
-    return false;
-  }
-}
-
 bool WriteCheckedRecord(FileSystem& file_system, const std::string& path, uint64_t offset, uint64_t key,
                         ByteView body) {
   ByteWriter header;

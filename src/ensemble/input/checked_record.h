@@ -1,8 +1,6 @@
 // Records with a checksum, for data that is not synced because the master can send it again.
 #pragma once
 
-#include <functional>
-
 #include "base/files/file_system.h"
 
 namespace metacomm {
@@ -19,8 +17,6 @@ bool ReplaceCheckedRecord(FileSystem& file_system, const std::string& path, uint
 std::optional<SharedBytes> ReadCheckedRecord(FileSystem& file_system, const std::string& path,
                                              uint64_t offset, uint64_t key, uint64_t max_size = UINT32_MAX);
 
-// Returns false, and logs the error, if `operation` throws.
-bool TryStorageOperation(const std::function<void()>& operation);
 // The bytes that the file system of `path` has left, or UINT64_MAX / 2 if that is unknown.
 uint64_t GetAvailableSize(const std::string& path);
 

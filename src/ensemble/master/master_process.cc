@@ -104,8 +104,10 @@ class MasterProcess : private MasterResources, private MasterCore {
         LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss,
         {ensemble_.attributes, std::bind_front(&MasterProcess::ExtendsTable, this)});
     const uint64_t committed_position = opened_log->state().end_position;
+    const StoreRecord stores = MakeStoreRecord(context_.job, opened_log->state());
     Start(*opened_log, std::move(description), start_time);
-    store_.emplace(loop, context_, ensemble_, log_->state(), node_->scheduler(),
+    log_->AppendStores(stores);
+    store_.emplace(loop, context_, ensemble_, *log_, node_->scheduler(),
                    std::bind_front(&MasterProcess::Send, this));
     store_->HandleCommit(committed_position);
     guard_->contexts().SetBlobReader(store_->GetReader());

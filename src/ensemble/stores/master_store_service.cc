@@ -27,17 +27,17 @@ constexpr Duration kScanRetryDelay = 1s;
 }  // namespace
 
 MasterStoreService::MasterStoreService(EventLoop& loop, const ProcessContext& context,
-                                       const EnsembleDefinition& ensemble, const LogState& state,
+                                       const EnsembleDefinition& ensemble, const ResultLog& log,
                                        LeaseScheduler& scheduler, StoreConnection::SendFunction send)
     : loop_(loop),
       context_(context),
-      state_(state),
+      log_(log),
       scheduler_(scheduler),
       sites_(scheduler.sites()),
       releases_temporary_fields_(!ensemble.accept_store),
       send_(std::move(send)),
       connection_(std::make_shared<StoreConnection>(loop, context, std::nullopt, send_)),
-      collector_(context.job, state, context.incarnation) {}
+      collector_(context.job, state_, context.incarnation) {}
 
 MasterStoreService::~MasterStoreService() {
   is_destroyed_ = true;
@@ -48,6 +48,8 @@ TypePtr MasterStoreService::FindStoringType(uint64_t type_id) const {
   const auto [entry, is_new] = storing_types_.try_emplace(type_id);
   if (!is_new) return entry->second;
   if (TypePtr type = ParseType(state_.types.at(type_id)); HasStoredFields(*type)) {
+    has_site_field_ =
+        has_site_field_ || std::ranges::count(type->fields(), StorePolicy::kSite, GetStorePolicy) != 0;
     entry->second = std::move(type);
     has_storing_type_ = true;
   }
@@ -55,7 +57,7 @@ TypePtr MasterStoreService::FindStoringType(uint64_t type_id) const {
 }
 
 bool MasterStoreService::ReadsPayloads() const {
-  if (!has_storing_type_ && storing_types_.size() < state_.types.size()) {
+  if (!has_site_field_ && storing_types_.size() < state_.types.size()) {
     for (const auto& [type_id, description] : state_.types) FindStoringType(type_id);
   }
   return has_storing_type_;
@@ -141,6 +143,9 @@ bool MasterStoreService::HandleMessage(uint16_t gateway_index, const Message& me
   if (const auto* report = std::get_if<StoreReport>(&store_message)) {
     const TimePoint now = loop_.GetTime();
     PinReferenceUnit();
+    // A run with only temporary fields needs the room, and its given-up results have no stored field.
+    if (ReadsPayloads() && has_site_field_) collector_.KeepGivenUpBlobs();
+    collector_.SetFollowingSiteProgress(log_.GetFollowingSiteProgress());
     send_(gateway_index, EncodeStoreMessage(collector_.HandleReport(*report, now)));
     UpdateFullStores(now);
     StopIfStoresAreFull(now);

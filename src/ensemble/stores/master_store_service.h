@@ -4,6 +4,7 @@
 #include "ensemble/ensemble.h"
 #include "ensemble/master/leases/site_record.h"
 #include "ensemble/stores/store_connection.h"
+#include "result_log/replication/result_log.h"
 #include "store/store_collector.h"
 #include "store/stored_field.h"
 
@@ -14,9 +15,9 @@ class LeaseScheduler;
 // Connects a StoreCollector to the master's log and gateways. Used on the progress thread.
 class MasterStoreService : public MasterStore {
  public:
-  // The records of `state` need not be committed yet.
+  // The records of `log` need not be committed yet.
   MasterStoreService(EventLoop& loop, const ProcessContext& context, const EnsembleDefinition& ensemble,
-                     const LogState& state, LeaseScheduler& scheduler, StoreConnection::SendFunction send);
+                     const ResultLog& log, LeaseScheduler& scheduler, StoreConnection::SendFunction send);
   // Call it without the loop's mutex.
   ~MasterStoreService() override;
 
@@ -46,9 +47,7 @@ class MasterStoreService : public MasterStore {
     client().FetchBlob(reference, std::move(handle_contents));
   }
   StoreUsage GetUsage(SiteIndex site) const override { return collector_.GetUsage(site); }
-  void SetLossHandler(std::function<void(const BlobReference&)> handle_loss) override {
-    collector_.SetLossHandler(std::move(handle_loss));
-  }
+  void SetLossHandler(LossHandler handle_loss) override { collector_.SetLossHandler(std::move(handle_loss)); }
 
  private:
   // Returns null for a type without stored fields.
@@ -62,7 +61,8 @@ class MasterStoreService : public MasterStore {
 
   EventLoop& loop_;
   const ProcessContext& context_;
-  const LogState& state_;
+  const ResultLog& log_;
+  const LogState& state_ = log_.state();
   LeaseScheduler& scheduler_;
   const std::vector<SiteRecord>& sites_;
   const bool releases_temporary_fields_;
@@ -70,7 +70,7 @@ class MasterStoreService : public MasterStore {
   const std::shared_ptr<StoreConnection> connection_;
   StoreCollector collector_;
   mutable std::map<uint64_t, TypePtr> storing_types_;  // By id; null for the other types.
-  mutable bool has_storing_type_ = false;
+  mutable bool has_storing_type_ = false, has_site_field_ = false;
   const uint64_t initial_position_ = state_.end_position;
   RangeSet initial_units_ = state_.saved_units;  // Until their scan begins.
   RangeSet unscanned_units_;

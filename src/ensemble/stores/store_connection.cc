@@ -5,8 +5,6 @@
 #include <deque>
 #include <thread>
 
-#include "ensemble/input/checked_record.h"
-
 namespace metacomm {
 namespace {
 
@@ -72,8 +70,9 @@ void StoreConnection::ReadRange(const BlobReference& reference, uint64_t offset,
   std::deque<std::shared_ptr<PendingChunk>> window;  // From the current chunk on.
   VisitChunkRange(reference.id, offset, size, consume, [&](uint64_t index, uint64_t end_index) {
     if (window.empty() && directory_) {
-      if (const std::optional<BlobChunk> chunk = directory_->ReadChunk(reference.id, index))
-        return chunk->contents;
+      std::optional<BlobChunk> chunk;
+      TryStorageOperation([&] { chunk = directory_.value().ReadChunk(reference.id, index); });
+      if (chunk) return chunk->contents;
     }
     while (index + window.size() < std::min(end_index, index + kReadWindowChunkCount))
       window.push_back(RequestChunk(reference, index + window.size()));

@@ -449,6 +449,10 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
 
 Config LoadConfig(const std::string& path) { return ParseConfig(ReadTomlText(path, "--config"), path); }
 
+std::filesystem::path GetSiteDirectory(const SiteConfig& site) {
+  return site.directory.empty() ? ".metacomm" : site.directory;
+}
+
 std::string FormatLocalConfig(uint32_t worker_count) {
   return fmt::format("[[site]]\nname = \"local\"\nworkers = {}\n", worker_count);
 }

@@ -1,6 +1,7 @@
 // The user's TOML configuration (docs/configuration.md), validated and with defaults applied.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -110,6 +111,10 @@ struct Config {
 // Throws kInvalidArgument with a message that starts with "<file_name>:<line>: <key>: ".
 Config ParseConfig(std::string_view text, const std::string& file_name);
 Config LoadConfig(const std::string& path);
+
+// The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
+// home.
+std::filesystem::path GetSiteDirectory(const SiteConfig& site);
 
 // The text of the configuration with one local site.
 std::string FormatLocalConfig(uint32_t worker_count);

@@ -7,6 +7,8 @@
 
 #include "gateway/link/credentials.h"
 #include "launcher/config/replica_sites.h"
+#include "launcher/config/store_locations.h"
+#include "store/store_location.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -101,10 +103,12 @@ void DescribeNewSites(const Config& config, PortReservation& reservation, Prepar
   }
   for (const auto& [position, index] : new_indices) {
     const SiteConfig& site = config.sites[index];
+    const std::vector<StoreLocation> earlier_stores = job.stores;
     job.sites[index] = DescribeSite(site, job.GetWorldSize(), reservation);
     const auto given_site = std::ranges::find(given_sites, site.name, &SiteDescription::name);
     if (site.first_port == 0 && given_site != given_sites.end())
       KeepGatewayPorts(config, *given_site, reservation, job.sites[index]);
+    MergeStoreLocations(job.stores = DescribeSiteStores(site, job, index), earlier_stores);
   }
   for (const LinkConfig& link : config.links) {
     if (new_indices.contains(config.sites[link.dialing_site].position) ||

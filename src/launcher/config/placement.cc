@@ -111,6 +111,7 @@ void KeepReplicaIndices(const JobDescription& stored, Config& config) {
 void KeepStoredIndices(const JobDescription& stored, Config& config) {
   config.settings.job_id = stored.job_id;
   config.settings.directory_salt = stored.directory_salt;
+  config.settings.store_salt = stored.store_salt;
   config.settings.earlier_origins = stored.ListOriginLocations();
   KeepSiteIndices(stored, config);
   KeepReplicaIndices(stored, config);

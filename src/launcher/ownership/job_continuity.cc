@@ -10,12 +10,15 @@
 #include "ensemble/master/requested_steering.h"
 #include "gateway/link/credentials.h"
 #include "launcher/config/placement.h"
+#include "launcher/config/store_locations.h"
 #include "launcher/ownership/run_selection.h"
+#include "launcher/ownership/store_continuity.h"
 #include "launcher/plan/launch_plan.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_query.h"
 #include "result_log/reader/log_view.h"
 #include "result_log/reader/result_reader.h"
+#include "store/store_location.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -52,8 +55,9 @@ bool IsRecoveredBackup(const Path& output_directory, const HeldRun& run) {
 }
 
 // The directory that has used the replicas last is the original. It may be on another host, or removed.
-std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const Config& stored,
-                                           Config& config) {
+// `later_jobs` gets those of the launches that a restored backup lacks.
+std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const Config& stored, Config& config,
+                                           std::vector<JobDescription>& later_jobs) {
   const std::string location = config.settings.GetOriginLocation();
   const SiteConfig& site = stored.sites[stored.master_site];
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
@@ -65,6 +69,7 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const C
   const HolderAnswer answer =
       QueryAllHolders(stored, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout);
   config.settings.is_origin_unchecked = answer.runs.empty() && !answer.error.empty();
+  const uint64_t own_epoch = GetLogDirectory(output_directory).ReadCommitPoint().epoch;
   for (const HeldRun& run : answer.runs) {
     if (run.stored.run.id != run_file->run.id) continue;
     JobDescription job = ParseJobDescription(run.job_files.at(kJobFile));
@@ -75,6 +80,7 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const C
         IsOtherDirectoryOfRun(run.origin_directory, output_directory))
       return run.origin_directory;
     if (is_own && IsRecoveredBackup(output_directory, run)) return held_location;
+    if (is_own && run.lineage.launch_epoch > own_epoch) later_jobs.push_back(job);
     if (!is_own) other_job = std::move(job);
   }
   if (!other_job) return std::nullopt;
@@ -124,11 +130,12 @@ void DropReplacedReplicas(const Config& stored, JobDescription& job, Config& con
 }
 
 // The copy's replicas are new, so its own log is the latest. It is a copy until job.json is written.
-void SeparateCopy(const Path& output_directory) {
+void SeparateCopy(const Path& output_directory, const std::vector<StoreLocation>& stores) {
   const Path job_directory = output_directory / kJobDirectory;
   JobDescription job = ReadJobDescription(job_directory);
   job.job_id = GenerateRandomNumber();
   job.directory_salt = GenerateRandomNumber();
+  job.stores = stores;
   job.origin_directory = output_directory;
   GetLogDirectory(output_directory).CreateLatestMarker();
   for (const char* name : {kSecretFile, kAuthorityCertificateFile}) fs::remove(job_directory / name);
@@ -147,6 +154,16 @@ void CheckCopyMayShareJob(const Path& output_directory, const Path& original, co
                           "without --job and without manual sites to run the copy by itself, or add --adopt "
                           "to move the run from {1} to {0}",
                           output_directory.string(), original.string()));
+}
+
+// The hosts of a manual site take their store from their own job directory.
+void CheckCopySharesNoField(const Path& output_directory, const JobDescription& job) {
+  if (!HasSiteFields(ReadStoreState(output_directory))) return;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("{0} is a copy of {1}, and would delete its stored fields at a manual site. Use a new "
+                  "output directory, or add --adopt to move the run from {1} to {0}",
+                  output_directory.string(), job.GetOriginLocation()));
 }
 
 // The holders whose copies the directory needs: its log's voters, or any replica if it has no log.
@@ -258,16 +275,19 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
       !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
+  const JobDescription own_job = ReadJobDescription(own_directory);
+  const std::vector<StoreLocation> own_stores = ListJobStores(own_directory, own_job);
+  std::vector<JobDescription> later_jobs;
   if (!original && !adopts_run) {
     original = stored.replica_hosts.empty() && !stored.settings.HasReplicaSites()
                    ? AskGatewaysForOriginal(output_directory, stored, config)
-                   : AskReplicasForOriginal(output_directory, stored, config);
+                   : AskReplicasForOriginal(output_directory, stored, config, later_jobs);
   }
   if (original && !adopts_run) {
     if (has_other_job_directory || has_manual_site) {
       CheckCopyMayShareJob(output_directory, *original, stored);
     } else {
-      SeparateCopy(output_directory);
+      SeparateCopy(output_directory, own_stores);
     }
   }
   JobDescription job = ReadJobDescription(own_directory);
@@ -277,7 +297,22 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
       job = std::move(given_job);
   }
   if (!has_manual_site) DropReplacedReplicas(stored, job, config);
+  job.stores = own_stores;
+  if (!original) {
+    for (const JobDescription& later_job : later_jobs) AddLaterSites(later_job, job);
+  }
+  AddLoggedSites(output_directory, job);
   KeepStoredIndices(job, config);
+  if (HasStartedRun(output_directory)) config.settings.stores = job.stores;
+  // A copy cannot always be told from a move, so its original may still need every blob.
+  if (!adopts_run && HasLog(output_directory) && job.directory_salt == own_job.directory_salt &&
+      (original || !IsLaunchedDirectory(output_directory, own_job))) {
+    if (!has_manual_site) {
+      config.settings.store_salt = GenerateRandomNumber();
+    } else if (own_job.GetOriginLocation() != config.settings.GetOriginLocation()) {
+      CheckCopySharesNoField(output_directory, own_job);
+    }
+  }
   CheckReplicasAreKept(output_directory, stored, config);
 }
 

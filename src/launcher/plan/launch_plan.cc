@@ -297,10 +297,6 @@ Path GetAgentDirectory(const SiteConfig& site, uint64_t remote_id) {
   return GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, remote_id);
 }
 
-Path GetSiteDirectory(const SiteConfig& site) {
-  return site.directory.empty() ? ".metacomm" : site.directory;
-}
-
 std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDescription& job,
                                       SiteIndex site) {
   return SitePlanner(request, job, site).PlanAgents();

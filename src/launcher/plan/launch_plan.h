@@ -90,9 +90,6 @@ ProcessRange MakeServiceRange(ProcessRole role, uint32_t index);
 // Returns share `part_index` of the site's workers, divided as evenly as possible.
 ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uint32_t part_index,
                            const CommandLine& command);
-// The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
-// home.
-Path GetSiteDirectory(const SiteConfig& site);
 // Of a remote agent. `remote_id` is the run's id, XOR the directory_salt of the job.
 Path GetAgentDirectory(const SiteConfig& site, uint64_t remote_id);
 

@@ -9,45 +9,50 @@ namespace metacomm {
 
 class StoreSession;
 
-// A directory that may be a site's store. The gateways' hosts may share one, or have one each.
-struct StoreLocation {
-  std::string host;  // Empty for this host.
-  std::string path;  // May be relative to the directory in which MakeCommand starts.
+// A directory that may have a site's blobs. The gateways' hosts may share one, or have one each.
+struct StoreEndpoint {
+  std::string host;   // Empty for this host.
+  std::string path;   // May be relative to the login directory. Empty if no command reaches the store.
+  std::string error;  // If not empty, why a blob that `path` lacks may still exist.
+  bool is_owned = true;
+  bool is_in_output_directory = false;
+  bool operator==(const StoreEndpoint&) const = default;
 };
 
 class RunStores {
  public:
   explicit RunStores(const Path& output_directory);
 
-  const JobDescription& job() const { return job_; }
+  const JobDescription& job() const { return local_stores_.job; }
   const LocalStores& local_stores() const { return local_stores_; }
-  // Those beyond local_stores(). Throws kSystem, with the remedy, if a site has some that no command reaches.
-  std::vector<StoreLocation> ListLocations(SiteIndex site);
-  // Returns the command that runs `metacomm <arguments>` where the location is. Start it through an
-  // SshWrapper.
-  CommandLine MakeCommand(SiteIndex site, const StoreLocation& location, const CommandLine& arguments);
+  const std::string& GetSiteName(SiteIndex site) const { return local_stores_.site_names.at(site); }
+  // Returns every store that the site has had, the latest first.
+  std::vector<StoreEndpoint> ListEndpoints(SiteIndex site);
+  // Returns the command that serves the store. Start it through an SshWrapper.
+  CommandLine MakeCommand(SiteIndex site, const StoreEndpoint& endpoint);
 
  private:
-  const Path job_directory_;
-  const JobDescription job_;
+  StoreEndpoint FindLocalEndpoint(const StoreLocation& location) const;
+  StoreEndpoint FindRemoteEndpoint(StoreLocation location);
+
+  const Path output_directory_;
   const LocalStores local_stores_;
   std::mutex mutex_;
-  std::map<SiteIndex, SiteConfig> sites_;
+  std::map<std::string, SiteConfig> sites_;
 };
 
-// Calls `use_session` for the site's locations in turn, until it returns true. Returns the error of the first
-// location that has failed, or an empty string.
-std::string VisitLocations(RunStores& stores, SiteIndex site,
-                           const std::function<bool(StoreSession&)>& use_session);
-
-// The work of `metacomm fetch-blobs`.
-std::vector<FetchFailure> AnswerFetchRequest(RunStores& stores, const FetchRequest& request);
+// Calls `use_session` for the site's stores in turn, until it returns true. Otherwise returns the error of
+// the first store that has not answered, or an empty string.
+std::string VisitStores(RunStores& stores, SiteIndex site,
+                        const std::function<bool(StoreSession&)>& use_session);
 
 struct CleanReport {
   uint64_t removed_size = 0;
   std::vector<std::string> errors;  // One for each site that may keep some.
+  bool has_shared_stores = false;   // They were left.
 };
-// Removes every store of the run, and what readers have fetched.
-CleanReport CleanStores(RunStores& stores);
+// Removes the stores that the run owns, and what readers have fetched. With `removes_shared_stores`, also
+// those of any other output directory of the run.
+CleanReport CleanStores(RunStores& stores, bool removes_shared_stores = false);
 
 }  // namespace metacomm

@@ -4,7 +4,9 @@
 
 #include <csignal>
 #include <future>
+#include <unordered_set>
 
+#include "base/checksum.h"
 #include "base/system/blocking_write.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_access.h"
@@ -65,14 +67,66 @@ Bytes RunRequestHandler(const StoreRequestHandler& handle_request, const BlobDir
   return reply.get();
 }
 
+// Answers the queries that need no request.
+class StoreResponder {
+ public:
+  explicit StoreResponder(const BlobDirectory& directory) : directory_(directory) {}
+
+  StoreAnswer AnswerQuery(const StoreQuery& query) {
+    try {
+      if (query.kind == StoreQuery::kVerifyBlob) return {VerifyBlob(query.id)};
+      if (query.kind == StoreQuery::kFindBlobs) return {.found_indices = FindBlobs(query.request_part)};
+      if (query.kind == StoreQuery::kRemoveStore) return RemoveOwnedStore(query.request_part);
+      const std::optional<BlobChunk> chunk = directory_.ReadChunk(query.id, query.index);
+      if (!chunk) return {};
+      // A chunk is predicted from the same chunk of the previous members.
+      return {true, 0, chunk->checksum,
+              encoder_.Encode(chunk->contents, CompressionLevel::kFastPrediction, query.id.field_index,
+                              query.index * kMaxFilePartSize)};
+    } catch (const std::exception& error) {
+      return {.error = error.what()};
+    }
+  }
+
+ private:
+  bool VerifyBlob(const BlobId& id) const {
+    for (uint64_t index = 0; index < id.CountChunks(); ++index) {
+      if (!directory_.ReadChunk(id, index)) return false;
+    }
+    return true;
+  }
+
+  RangeSet FindBlobs(const SharedBytes& serialized_keys) {
+    if (keys_.empty()) {
+      for (const BlobFile& file : directory_.ListBlobs()) {
+        if (!file.is_copy) keys_.insert(ComputeBlobKey(file.id));
+      }
+    }
+    RangeSet indices;
+    const auto keys = Deserialize<std::vector<uint64_t>>(serialized_keys);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (keys_.contains(keys[index])) indices.Insert(index);
+    }
+    return indices;
+  }
+
+  StoreAnswer RemoveOwnedStore(const SharedBytes& serialized_owners) const {
+    for (const auto& [host, owner] : directory_.ReadOwners()) {
+      if (!serialized_owners.empty() &&
+          !Deserialize<std::set<std::string>>(serialized_owners).contains(owner))
+        return {.error = owner + " has continued the run, and needs " + directory_.path()};
+    }
+    return {.size = RemoveStore(directory_)};
+  }
+
+  const BlobDirectory& directory_;
+  FileEncoder encoder_;
+  std::unordered_set<uint64_t> keys_;
+};
+
 }  // namespace
 
-bool VerifyBlob(const BlobDirectory& directory, const BlobId& id) {
-  for (uint64_t index = 0; index < id.CountChunks(); ++index) {
-    if (!directory.ReadChunk(id, index)) return false;
-  }
-  return true;
-}
+uint64_t ComputeBlobKey(const BlobId& id) { return ComputeChecksum(Serialize(id)); }
 
 uint64_t RemoveStore(const BlobDirectory& directory) {
   uint64_t size = 0;
@@ -147,7 +201,7 @@ SharedBytes StoreSession::RunRequest(ByteView request, const std::function<void(
 void ServeStore(const std::string& path, const StoreRequestHandler& handle_request) {
   Bytes request;
   const BlobDirectory directory(GetPosixFileSystem(), path);
-  FileEncoder encoder;
+  StoreResponder responder(directory);
   WriteAll(STDOUT_FILENO, kStoreGreeting);
   while (const std::optional<StoreQuery> query = ReadSizedRecord<StoreQuery>(STDIN_FILENO)) {
     if (query->kind == StoreQuery::kExtendRequest) {
@@ -158,15 +212,8 @@ void ServeStore(const std::string& path, const StoreRequestHandler& handle_reque
     if (query->kind == StoreQuery::kRunRequest) {
       answer = {.is_found = true,
                 .output_part = RunRequestHandler(handle_request, directory, std::exchange(request, {}))};
-    } else if (query->kind == StoreQuery::kVerifyBlob) {
-      answer.is_found = VerifyBlob(directory, query->id);
-    } else if (query->kind == StoreQuery::kRemoveStore) {
-      answer.size = RemoveStore(directory);
-    } else if (const std::optional<BlobChunk> chunk = directory.ReadChunk(query->id, query->index)) {
-      // A chunk is predicted from the same chunk of the previous members.
-      answer = {true, 0, chunk->checksum,
-                encoder.Encode(chunk->contents, CompressionLevel::kFastPrediction, query->id.field_index,
-                               query->index * kMaxFilePartSize)};
+    } else {
+      answer = responder.AnswerQuery(*query);
     }
     if (!WriteAll(STDOUT_FILENO, AsText(FormatSizedRecord(answer)))) return;
   }

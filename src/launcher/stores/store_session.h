@@ -1,6 +1,7 @@
 // A connection to `metacomm serve-store` on a host of a site, usually through ssh. It needs no running job.
 #pragma once
 
+#include "base/range_set.h"
 #include "codec/file_codec.h"
 #include "launcher/process/child_process.h"
 #include "launcher/ssh/ssh_wrapper.h"
@@ -11,11 +12,14 @@ namespace metacomm {
 constexpr const char* kServeStoreCommand = "serve-store";
 
 struct StoreQuery {
-  enum Kind : uint8_t { kReadChunk, kVerifyBlob, kRemoveStore, kExtendRequest, kRunRequest };
+  enum Kind : uint8_t { kReadChunk, kVerifyBlob, kRemoveStore, kExtendRequest, kRunRequest, kFindBlobs };
   Kind kind = kReadChunk;
   BlobId id;
   uint64_t index = 0;
-  SharedBytes request_part;  // Of kExtendRequest, which has no answer.
+  // kExtendRequest, which has no answer, has a part of the request. kFindBlobs has a vector of
+  // ComputeBlobKey. kRemoveStore has the set of the origin locations that may own the store, or nothing for
+  // any owner.
+  SharedBytes request_part;
   METACOMM_FIELDS(kind, id, index, request_part)
 };
 
@@ -27,11 +31,12 @@ struct StoreAnswer {
   // kRunRequest has answers with parts of its output, which may be empty, and then one with `is_found` and
   // its reply.
   SharedBytes output_part;
-  METACOMM_FIELDS(is_found, size, checksum, contents, output_part)
+  RangeSet found_indices;  // With kFindBlobs, of the keys whose originals the store has.
+  std::string error;       // The store cannot say whether it has the blob, or has not removed it.
+  METACOMM_FIELDS(is_found, size, checksum, contents, output_part, found_indices, error)
 };
 
-// Returns whether every chunk of the blob is in `directory`, and intact.
-bool VerifyBlob(const BlobDirectory& directory, const BlobId& id);
+uint64_t ComputeBlobKey(const BlobId& id);
 // Returns the size of the blobs that it had.
 uint64_t RemoveStore(const BlobDirectory& directory);
 
@@ -41,6 +46,7 @@ class StoreSession {
  public:
   // A few dozen queries may be sent ahead of their answers.
   static constexpr size_t kMaxPendingCount = 64;
+  static constexpr size_t kMaxKeyCount = 1 << 16;  // Of one kFindBlobs.
 
   // `command` is from MakeHostCommand. It ends with the calling thread at the latest.
   explicit StoreSession(const CommandLine& command);
@@ -51,6 +57,7 @@ class StoreSession {
   // Runs the StoreRequestHandler, however long that takes. Passes its output to `consume`, and returns its
   // reply.
   SharedBytes RunRequest(ByteView request, const std::function<void(ByteView)>& consume);
+  bool has_greeting() const { return has_greeting_; }
   // Whether ssh has failed in a way that, if repeated, may lock the account.
   bool is_rejected() const { return is_rejected_; }
 

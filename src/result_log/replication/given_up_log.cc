@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/files/pinned_directory.h"
+#include "result_log/reader/log_location.h"
 #include "result_log/storage/compressed_batch.h"
 #include "result_log/storage/log_directory.h"
 #include "result_log/storage/log_replay.h"
@@ -53,6 +54,8 @@ void KeepGivenUpLog(const fs::path& log_directory, uint64_t position) {
   if (units.empty()) return;
   const fs::path parent = ResolvePinnedPath(log_directory.parent_path());
   const bool is_output_directory = log_directory.filename() == kResultLogDirectory;
+  const fs::path holder_directory =
+      is_output_directory ? parent : parent / ".." / kHoldersDirectory / log_directory.filename();
   // A replica may have another host's beside it.
   const fs::path target =
       parent / kGivenUpDirectory /
@@ -64,8 +67,9 @@ void KeepGivenUpLog(const fs::path& log_directory, uint64_t position) {
     CopyLogFiles(ResolvePinnedPath(log_directory), target / kResultLogDirectory, segments, position);
     fs::create_directory(target / kJobDirectory);
     fs::permissions(target / kJobDirectory, fs::perms::owner_all);
-    for (const fs::path& name : {fs::path(kTableFile), fs::path(kJobDirectory) / kJobFile}) {
-      if (fs::exists(parent / name)) fs::copy(parent / name, target / name);
+    for (const fs::path& name :
+         {fs::path(kTableFile), fs::path(kJobDirectory) / kJobFile, fs::path(kJobDirectory) / kConfigFile}) {
+      if (fs::exists(holder_directory / name)) fs::copy(holder_directory / name, target / name);
     }
   } catch (const fs::filesystem_error& error) {
     throw Error(error.code() == std::errc::no_space_on_device ? ErrorCode::kDiskFull : ErrorCode::kSystem,

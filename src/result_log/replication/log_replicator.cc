@@ -170,6 +170,17 @@ bool LogReplicator::IsCurrentOrSilent(HolderIndex index) const {
          streamer_.GetAcknowledgedPosition(index) >= store_.commit_point().position;
 }
 
+FollowingSiteProgress LogReplicator::GetFollowingSiteProgress() const {
+  if (!options_.sites.HasFollowingSite()) return {};
+  FollowingSiteProgress progress{0, true};
+  for (const HolderIndex index : streamer_.ListStartedFollowers()) {
+    if (options_.sites.AreAtSameSite(index, followers_.own_index())) continue;
+    progress.position = std::max(progress.position, streamer_.GetAcknowledgedPosition(index));
+    progress.is_lost = progress.is_lost && streamer_.IsLost(index);
+  }
+  return progress;
+}
+
 bool LogReplicator::NeedsRecovery() const {
   const HolderSet holder_set = GetHolderSet();
   return !holder_set.voters.empty() && !holder_set.IsQuorum(followers_.GetPresentHolders()) &&

@@ -6,6 +6,12 @@
 
 namespace metacomm {
 
+// With one replica site, `metacomm takeover` there gives up the committed records after `position`.
+struct FollowingSiteProgress {
+  uint64_t position = UINT64_MAX;
+  bool is_lost = false;  // None of its holders is receiving records.
+};
+
 // The master's side of the replication protocol. It takes the epoch and commits, and passes every other event
 // to the part that owns its state. It also runs a log without replicas. Any method may throw; only kProtocol
 // is not fatal.
@@ -40,6 +46,7 @@ class LogReplicator {
   bool IsFollowerDiskFull(HolderIndex index) const { return followers_.IsDiskFull(index); }
   // Whether the holder is this one, is silent, stores nothing, or has every committed record.
   bool IsCurrentOrSilent(HolderIndex index) const;
+  FollowingSiteProgress GetFollowingSiteProgress() const;
 
  private:
   void TakeEpoch(uint64_t epoch);

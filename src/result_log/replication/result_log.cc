@@ -241,6 +241,12 @@ uint64_t ResultLog::AppendEnvironment(const EnvironmentRecord& record) {
   return AppendRecord(RecordType::kEnvironment, Serialize(record));
 }
 
+uint64_t ResultLog::AppendStores(const StoreRecord& record) {
+  if (Bytes body = Serialize(record); body != Serialize(state().stores))
+    return AppendRecord(RecordType::kStores, std::move(body));
+  return FinishAppend();
+}
+
 uint64_t ResultLog::AppendInputs(const InputsRecord& record) {
   return AppendRecord(RecordType::kInputs, Serialize(record));
 }

@@ -117,6 +117,8 @@ class ResultLog {
   // Idempotent; the latest record of each site applies.
   uint64_t AppendFingerprint(const FingerprintRecord& record);
   uint64_t AppendEnvironment(const EnvironmentRecord& record);
+  // Idempotent; the latest record applies.
+  uint64_t AppendStores(const StoreRecord& record);
   uint64_t AppendContext(const ContextRecord& record);
   uint64_t AppendInputs(const InputsRecord& record);
   // Adds `units` to LogState::unaudited_units, or clears those if `units` is empty.
@@ -147,6 +149,7 @@ class ResultLog {
   bool IsDiskFull() const { return store_.is_disk_full(); }
   // Whether the output directory that the user named has every committed record, or its host is away.
   bool IsWrittenBack() const { return replicator_.IsCurrentOrSilent(kOriginHolder); }
+  FollowingSiteProgress GetFollowingSiteProgress() const { return replicator_.GetFollowingSiteProgress(); }
 
  private:
   uint64_t AppendRecord(RecordType type, const SharedBytes& body);

@@ -14,6 +14,7 @@
 #include "result_log/state/input_ledger.h"
 #include "result_log/state/record_type.h"
 #include "result_log/state/steering.h"
+#include "result_log/state/store_record.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -163,10 +164,13 @@ struct LogState {
   // Units whose inputs were leased before the audit of earlier inputs had ended.
   RangeSet unaudited_units;
 
+  StoreRecord stores;  // The latest.
+
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kGeneration, state.discard_position);
     visit(RecordType::kUnauditedUnits, state.unaudited_units);
+    visit(RecordType::kStores, state.stores);
     visit(RecordType::kDrainedSites, state.steering.drained_sites);
     visit(RecordType::kPriorities, state.steering.priorities);
     visit(RecordType::kEnvironment, state.environments);

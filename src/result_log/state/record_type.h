@@ -47,6 +47,7 @@ enum class RecordType : uint32_t {
 
   kCompressedBatch = 50,
   kUnauditedUnits = 52,
+  kStores = 53,
 
   kFinality = 58,
 

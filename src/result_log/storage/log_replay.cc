@@ -276,6 +276,9 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       state.environments[environment.site] = environment;
       return;
     }
+    case RecordType::kStores:
+      state.stores = Deserialize<StoreRecord>(record.body);
+      return;
     case RecordType::kInputs:
       return ApplyInputs(record, state);
     case RecordType::kUnauditedUnits: {

@@ -20,16 +20,27 @@ void ChunkRouter::HandleRequest(const StorePeer& peer, const ChunkRequest& reque
 void ChunkRouter::ReadDisk(const Key& key) {
   Search& search = searches_.at(key);
   search = {search.request, std::move(search.waiters), search.start_time};
+  if (store_.IsHung()) return HandleDiskMiss(key, true);
+  search.read_id = ++read_count_;
   const auto chunk = std::make_shared<std::optional<BlobChunk>>();
   store_.RunTask(
       [chunk, request = search.request](const BlobDirectory& directory) {
         *chunk = directory.ReadChunk(request.reference.id, request.index);
       },
-      [this, chunk, key](const std::optional<Error>&) {
+      [this, chunk, key, read_id = search.read_id](const std::optional<Error>& failure) {
+        if (!searches_.contains(key) || searches_.at(key).read_id != read_id) return;
         if (const std::optional<BlobChunk>& found = *chunk) return Finish(key, ChunkReply::kFound, *found);
-        ListCandidates(searches_.at(key));
-        AskNextCandidate(key);
+        HandleDiskMiss(key, failure.has_value());
       });
+}
+
+void ChunkRouter::HandleDiskMiss(const Key& key, bool has_failed) {
+  Search& search = searches_.at(key);
+  search.read_id = 0;
+  search.has_unread_store =
+      search.request.reference.site == context_.site && (has_failed || store_.HasUnservedStores());
+  ListCandidates(search);
+  AskNextCandidate(key);
 }
 
 void ChunkRouter::ListCandidates(Search& search) {
@@ -74,8 +85,8 @@ void ChunkRouter::AskNextCandidate(const Key& key) {
     search.retry_time = now + kSearchRetryDelay;
     return;
   }
-  // The disk of a gateway that stays away counts as lost, as its spool does.
-  Finish(key, search.has_skipped_site ? ChunkReply::kUnreachable : ChunkReply::kMissing);
+  const bool may_exist = search.has_skipped_site || search.has_skipped_sibling || search.has_unread_store;
+  Finish(key, may_exist ? ChunkReply::kUnreachable : ChunkReply::kMissing);
 }
 
 void ChunkRouter::HandleReply(GatewayId gateway, const ChunkReply& reply) {
@@ -90,6 +101,8 @@ void ChunkRouter::HandleReply(GatewayId gateway, const ChunkReply& reply) {
       Finish(key, ChunkReply::kFound, chunk);
     } else if (entry->second.candidates.front() == gateway) {
       entry->second.candidates.pop_front();
+      entry->second.has_unread_store |=
+          reply.status != ChunkReply::kMissing && gateway.site == entry->second.request.reference.site;
       AskNextCandidate(key);
     }
   }
@@ -98,30 +111,39 @@ void ChunkRouter::HandleReply(GatewayId gateway, const ChunkReply& reply) {
 void ChunkRouter::Finish(const Key& key, ChunkReply::Status status, const BlobChunk& chunk) {
   const Search search = std::move(searches_.extract(key).mapped());
   const ChunkRequest& request = search.request;
-  if (status == ChunkReply::kMissing && request.scope == ChunkScope::kAllSites)
-    lost_blobs_.insert(request.reference);
+  // The master judges a silent site by itself.
+  if (status != ChunkReply::kFound && request.scope == ChunkScope::kAllSites && !search.has_skipped_site)
+    (status == ChunkReply::kMissing ? lost_blobs_ : unavailable_blobs_).insert(request.reference);
   for (const StorePeer& waiter : search.waiters) {
     environment_.SendStoreMessage(waiter, ChunkReply{request.reference.id, request.index, request.scope,
                                                      status, chunk.checksum, chunk.contents});
   }
 }
 
-void ChunkRouter::RestartSearches(const std::function<bool(GatewayId)>& should_restart) {
-  for (auto& [key, search] : searches_) {
-    if (search.is_asking && should_restart(search.candidates.front())) ReadDisk(key);
+std::vector<ChunkRouter::Key> ChunkRouter::SelectSearches(
+    const std::function<bool(const Search&)>& is_selected) const {
+  std::vector<Key> keys;
+  for (const auto& [key, search] : searches_) {
+    if (is_selected(search)) keys.push_back(key);
   }
+  return keys;
 }
 
 void ChunkRouter::HandlePeerReset(const StorePeer& peer) {
   for (auto& [key, search] : searches_) search.waiters.erase(peer);
-  RestartSearches([&](GatewayId gateway) { return peer == StorePeer(gateway); });
+  const auto awaits_peer = [&](const Search& search) {
+    return search.is_asking && peer == StorePeer(search.candidates.front());
+  };
+  for (const Key& key : SelectSearches(awaits_peer)) ReadDisk(key);
 }
 
 void ChunkRouter::Tick() {
-  RestartSearches([&](GatewayId gateway) { return !environment_.IsReachable(gateway); });
-  for (auto& [key, search] : searches_) {
-    if (search.retry_time && environment_.GetTime() >= *search.retry_time) ReadDisk(key);
-  }
+  const auto must_restart = [&](const Search& search) {
+    return (search.is_asking && !environment_.IsReachable(search.candidates.front())) ||
+           (search.retry_time && environment_.GetTime() >= *search.retry_time) ||
+           (search.read_id != 0 && store_.IsHung());
+  };
+  for (const Key& key : SelectSearches(must_restart)) ReadDisk(key);
 }
 
 }  // namespace metacomm

@@ -19,8 +19,10 @@ class ChunkRouter {
   void HandlePeerReset(const StorePeer& peer);
   void Tick();
 
-  // The blobs of which a search in all sites has missed a chunk.
+  // The blobs of which a search in all sites has missed a chunk, although it has reached their site. They are
+  // lost if each store there has answered, and otherwise unavailable.
   std::set<BlobReference>& lost_blobs() { return lost_blobs_; }
+  std::set<BlobReference>& unavailable_blobs() { return unavailable_blobs_; }
 
  private:
   using Key = std::tuple<BlobId, uint64_t, ChunkScope>;
@@ -31,21 +33,24 @@ class ChunkRouter {
     std::deque<GatewayId> candidates;  // The first one has been asked, if `is_asking`.
     bool is_asking = false;
     bool has_skipped_sibling = false, has_skipped_site = false;  // One that may have the original.
+    bool has_unread_store = false;  // One that may have the original has failed, or is on no gateway's host.
+    uint64_t read_id = 0;           // Nonzero while the disk is read.
     std::optional<TimePoint> retry_time;
   };
 
   void ReadDisk(const Key& key);
+  void HandleDiskMiss(const Key& key, bool has_failed);
   void ListCandidates(Search& search);
   void AskNextCandidate(const Key& key);
   void Finish(const Key& key, ChunkReply::Status status, const BlobChunk& chunk = {});
-  // Searches again from the start if `should_restart` selects the gateway that was asked.
-  void RestartSearches(const std::function<bool(GatewayId)>& should_restart);
+  std::vector<Key> SelectSearches(const std::function<bool(const Search&)>& is_selected) const;
 
   const ProcessContext& context_;
   LocalStore& store_;
   StoreEnvironment& environment_;
   std::map<Key, Search> searches_;
-  std::set<BlobReference> lost_blobs_;
+  std::set<BlobReference> lost_blobs_, unavailable_blobs_;
+  uint64_t read_count_ = 0;
 };
 
 }  // namespace metacomm

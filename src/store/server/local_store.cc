@@ -17,17 +17,22 @@ LocalStore::LocalStore(const ProcessContext& context, std::string path, StoreEnv
 
 void LocalStore::RunTask(std::function<void(const BlobDirectory&)> task,
                          std::function<void(const std::optional<Error>&)> complete) {
+  if (task_count_++ == 0) task_progress_time_ = environment_.GetTime();
   environment_.RunDiskTask(
       [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) {
         std::optional<Error> failure;
         try {
           if (!context_.job.sites[context_.site].store_directory.empty()) environment_.ClaimDirectory(path_);
-          task(BlobDirectory(file_system, path_));
+          task(GetDirectory(file_system));
         } catch (const Error& error) {
           LogMessage(error.what());
           failure = error;
         }
-        return [complete, failure] { complete(failure); };
+        return [this, complete, failure] {
+          --task_count_;
+          task_progress_time_ = environment_.GetTime();
+          complete(failure);
+        };
       });
 }
 
@@ -51,6 +56,7 @@ void LocalStore::ListFiles() {
   RunTask(
       [this, listing, is_final,
        previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
+        directory.LinkForeignBlobs();
         listing->files = directory.ListBlobs();
         // A file that has not grown since the previous listing is abandoned.
         for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {
@@ -62,6 +68,9 @@ void LocalStore::ListFiles() {
         }
         if (directory.ReadToken(context_.rank) != context_.incarnation)
           directory.WriteToken(context_.rank, context_.incarnation);
+        if (const std::string owner = context_.job.GetOriginLocation();
+            !owner.empty() && !std::exchange(has_written_owner_, true))
+          directory.WriteOwner(context_.host, owner);
         listing->free_size = environment_.MeasureFreeSpace(path_);
       },
       [this, listing](const std::optional<Error>& failure) {
@@ -103,6 +112,7 @@ void LocalStore::HandleAnnouncement(GatewayId sibling, const StoreAnnouncement& 
 
 void LocalStore::Tick() {
   if (!is_open_) return;
+  if (progress_count_.exchange(0) != 0) task_progress_time_ = environment_.GetTime();
   const bool is_passive = std::ranges::any_of(sharing_gateways_, [&](uint16_t index) {
     return index < context_.rank && environment_.IsReachable({context_.site, index});
   });

@@ -29,6 +29,10 @@ class LocalStore {
   // Runs `task` in the background, and then `complete` with the error that it has thrown, if any.
   void RunTask(std::function<void(const BlobDirectory&)> task,
                std::function<void(const std::optional<Error>&)> complete);
+  // Whether tasks have waited for reissue_timeout, and the disk has made no progress.
+  bool IsHung() const {
+    return task_count_ > 0 && environment_.GetTime() >= task_progress_time_ + context_.job.reissue_timeout;
+  }
 
   // Evicts copies if that makes room. Returns false, and remembers the field, if the store is full.
   bool ReserveSpace(uint64_t size, const std::string& field_name);
@@ -43,6 +47,11 @@ class LocalStore {
 
   StoreUsage GetUsage() const;
   const std::string& path() const { return path_; }
+  BlobDirectory GetDirectory(FileSystem& file_system) {
+    return {file_system, path_, earlier_stores_, &progress_count_};
+  }
+  // Whether a blob of this site may be on a host that has no gateway any more.
+  bool HasUnservedStores() const { return earlier_stores_.has_other_hosts; }
   // Makes every file unreported.
   void RestartReports() { unreported_files_ = files_; }
   std::vector<BlobFile> TakeUnreportedFiles(size_t max_count);
@@ -60,10 +69,14 @@ class LocalStore {
 
   const ProcessContext& context_;
   const std::string path_;
+  const EarlierStores earlier_stores_ = ListEarlierStores(context_);
   StoreEnvironment& environment_;
   bool is_open_ = false, is_listed_ = false, is_listing_ = false, is_passive_ = false;
   bool is_final_listing_due_ = false;
-  TimePoint next_listing_time_;
+  TimePoint next_listing_time_, task_progress_time_;
+  size_t task_count_ = 0;                     // Of those that have not ended.
+  std::atomic<uint32_t> progress_count_ = 0;  // Since the latest Tick.
+  bool has_written_owner_ = false;            // Only tasks use it.
   std::set<BlobFile> files_, unreported_files_, copies_;
   std::set<BlobFile> copies_added_in_listing_;
   std::set<UnfinishedWrite> unfinished_writes_;  // Of the previous listing.

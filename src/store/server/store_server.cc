@@ -11,6 +11,13 @@ constexpr Duration kMinReportResendDelay = 1s, kMaxReportResendDelay = 8s;
 // A report is then at most about 40 KB.
 constexpr size_t kMaxReportedFileCount = 1024;
 
+std::vector<BlobReference> TakeReferences(std::set<BlobReference>& references) {
+  std::vector<BlobReference> taken_references;
+  while (!references.empty() && taken_references.size() < kMaxReportedFileCount)
+    taken_references.push_back(references.extract(references.begin()).value());
+  return taken_references;
+}
+
 }  // namespace
 
 StoreServer::StoreServer(const ProcessContext& context, const std::string& path,
@@ -22,10 +29,10 @@ StoreServer::StoreServer(const ProcessContext& context, const std::string& path,
       chunks_(context, store_, environment),
       writes_(context, store_, environment),
       sequence_(context.incarnation) {
-  environment.RunDiskTask([this, path](FileSystem& file_system) {
+  environment.RunDiskTask([this](FileSystem& file_system) {
     bool exists = false;
     try {
-      exists = !file_system.ListDirectory(path).empty();
+      exists = store_.GetDirectory(file_system).HasEntries();
     } catch (const Error& error) {
       LogMessage(error.what());
     }
@@ -75,7 +82,11 @@ void StoreServer::Tick() {
   store_.Tick();
   chunks_.Tick();
   writes_.StartWrites();
-  if (store_.is_listed() && !is_deleting_ && environment_.GetTime() >= report_time_) SendReport();
+  // A gateway whose disk hangs still names the blobs that its readers wait for.
+  const bool is_ready = store_.is_listed() && !is_deleting_;
+  if ((is_ready || (store_.IsHung() && !chunks_.unavailable_blobs().empty())) &&
+      environment_.GetTime() >= report_time_)
+    SendReport();
 }
 
 void StoreServer::SendReport() {
@@ -87,12 +98,12 @@ void StoreServer::SendReport() {
     report_ = {.gateway = id_, .session = session_, .sequence = ++sequence_};
     if (session_ != 0 && !store_.is_passive())
       report_->added_files = store_.TakeUnreportedFiles(kMaxReportedFileCount);
-    std::set<BlobReference>& lost_blobs = chunks_.lost_blobs();
-    while (!lost_blobs.empty() && report_->lost_blobs.size() < kMaxReportedFileCount)
-      report_->lost_blobs.push_back(lost_blobs.extract(lost_blobs.begin()).value());
+    report_->lost_blobs = TakeReferences(chunks_.lost_blobs());
+    report_->unavailable_blobs = TakeReferences(chunks_.unavailable_blobs());
   }
   report_->is_passive = store_.is_passive();
-  report_->has_more_files = !store_.is_passive() && (store_.HasUnreportedFiles() || store_.IsListing());
+  report_->has_more_files =
+      !store_.is_passive() && (store_.HasUnreportedFiles() || store_.IsListing() || is_deleting_);
   report_->usage = store_.GetUsage();
   report_time_ = environment_.GetTime() + resend_delay_;
   if (!master_connections_.empty())

@@ -49,11 +49,13 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   planner_.UpdateStates();
   std::optional<FinalityRecord> applied_commands =
       ApplyCommands(planner_, input.commands, log_reader_.is_job_changed());
-  for (const BlobId& blob : input.lost_blobs) {
-    const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
-    if (const auto field_index =
-            member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0)
-      planner_.HandleLostField(blob.unit_id, *field_index);
+  for (const bool is_lost : {true, false}) {
+    for (const BlobId& blob : is_lost ? input.lost_blobs : input.unavailable_blobs) {
+      const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
+      const auto field_index = member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0;
+      if (field_index && is_lost) planner_.HandleLostField(blob.unit_id, *field_index);
+      if (field_index && !is_lost) planner_.HandleUnavailableField(blob.unit_id, *field_index);
+    }
   }
   if (input.priorities) {
     priorities_ = std::move(*input.priorities);

@@ -21,7 +21,7 @@ struct PlannerStepInput {
   CommandStamp commands;  // Those before commit_position.
   TimePoint now;
   SiteSurvey survey;
-  std::vector<BlobId> lost_blobs;
+  std::vector<BlobId> lost_blobs, unavailable_blobs;
   std::optional<RowPriorities> priorities;  // If they have changed.
   std::set<uint32_t> side_effect_stages;
   bool expects_checks = false;  // A context may have to reproduce results.

@@ -32,8 +32,8 @@ StudySource::StudySource(UnitSourceMaster master, PlannerDriver& driver, StudyFi
       stored_state_(std::make_shared<LogState>(master_.log.state())),
       stage_units_(graph_.stage_count()) {
   master_.store.ReleaseUnits(stored_state_->withdrawn_units, std::nullopt);
-  master_.store.SetLossHandler([this](const BlobReference& reference) {
-    lost_blobs_.push_back(reference.id);
+  master_.store.SetLossHandler([this](const BlobReference& reference, bool is_lost) {
+    (is_lost ? lost_blobs_ : unavailable_blobs_).push_back(reference.id);
     StartStep();
   });
   master_.loop.StartPeriodicTimer(kStepInterval, [this] { StartStep(); });
@@ -94,7 +94,8 @@ void StudySource::StartStep() {
                          .commit_position = step_position_ = position,
                          .commands = master_.log.state().GetCommandStamp(),
                          .now = master_.loop.GetTime(),
-                         .lost_blobs = std::exchange(lost_blobs_, {})};
+                         .lost_blobs = std::exchange(lost_blobs_, {}),
+                         .unavailable_blobs = std::exchange(unavailable_blobs_, {})};
   if (const SteeringState& steering = master_.log.state().steering;
       std::exchange(command_count_, steering.command_ids.size()) != steering.command_ids.size() &&
       steering.priorities != priorities_)
@@ -187,7 +188,8 @@ void StudySource::FinishStep(PlannerStepOutput output) {
   const LogState& state = master_.log.state();
   // Neither a discard nor a retry is on its way to the planner.
   const bool is_current = output.plan.empty() && state.discard_position < step_position_ &&
-                          state.steering.pending_retries.empty() && lost_blobs_.empty();
+                          state.steering.pending_retries.empty() && lost_blobs_.empty() &&
+                          unavailable_blobs_.empty();
   const TimePoint now = master_.loop.GetTime();
   stop_time_ =
       is_current && !output.stop_reason.empty() ? std::optional(stop_time_.value_or(now)) : std::nullopt;

@@ -57,7 +57,7 @@ class StudySource final : public UnitSource {
 
   bool is_step_running_ = false, needs_step_ = false;
   uint64_t step_position_ = 0;  // The commit position of the latest step.
-  std::vector<BlobId> lost_blobs_;
+  std::vector<BlobId> lost_blobs_, unavailable_blobs_;
   size_t command_count_ = 0;
   RowPriorities priorities_;
   std::deque<PendingOpening> pending_openings_;

@@ -54,9 +54,10 @@ std::string DescribeUnavailableField(std::span<const StoredMember> members, cons
   for (const StoredMember& member : members) {
     const auto array = std::ranges::find(member.arrays, error.reference, &StoredArray::reference);
     if (array == member.arrays.end()) continue;
-    return fmt::format(
-        "cannot read the field of unit {}: {}. `metacomm retry --lost-fields` computes such members again",
-        array->unit_id, error.what());
+    return fmt::format("cannot read the field of unit {}: {}. {}", array->unit_id, error.what(),
+                       error.code() == ErrorCode::kNotFound
+                           ? "`metacomm retry --lost-fields` computes such members again"
+                           : "Repeat the command to continue");
   }
   return error.what();
 }
@@ -93,7 +94,7 @@ SiteFolds FoldAtSite(RunStores& stores, SiteIndex site, SiteFoldRequest request,
                      const std::string& temporary_directory) {
   SiteFolds folds;
   std::optional<Error> fold_error;
-  const std::string connection_error = VisitLocations(stores, site, [&](StoreSession& session) {
+  VisitStores(stores, site, [&](StoreSession& session) {
     SiteFoldReply reply;
     const ByteSource partial = CollectBytes(temporary_directory, [&](const auto& write) {
       const SharedBytes bytes = session.RunRequest(Serialize(request), write);
@@ -109,11 +110,6 @@ SiteFolds FoldAtSite(RunStores& stores, SiteIndex site, SiteFoldRequest request,
     return request.members.empty();
   });
   if (fold_error) throw Error(*fold_error);
-  if (!connection_error.empty()) {
-    throw Error(ErrorCode::kSystem,
-                fmt::format("site {} is out of reach ({}). Repeat the command when it is back",
-                            stores.job().sites[site].name, connection_error));
-  }
   folds.remaining_members = std::move(request.members);
   return folds;
 }
@@ -158,8 +154,9 @@ FieldSummary FoldStoredField(RunResults& results, const SummaryUnits& units, con
     const bool is_local =
         std::ranges::any_of(member.arrays,
                             [&](const StoredArray& array) { return array.reference.site != site; }) ||
-        std::ranges::any_of(stores.local_stores().sites.at(site),
-                            [&](const BlobDirectory& directory) { return HasOriginals(directory, member); });
+        std::ranges::all_of(member.arrays, [&](const StoredArray& array) {
+          return stores.local_stores().HasOriginal(array.reference);
+        });
     (is_local ? local_members : requests.try_emplace(site, definition).first->second.members)
         .push_back(std::move(member));
   }

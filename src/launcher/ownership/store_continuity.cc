@@ -1,0 +1,44 @@
+#include "launcher/ownership/store_continuity.h"
+
+#include <algorithm>
+
+#include "launcher/takeover/holder_directory.h"
+#include "store/store_location.h"
+
+namespace metacomm {
+namespace {
+
+void MoveSitesToFront(const std::vector<std::string>& names, JobDescription& job) {
+  std::vector<SiteDescription> sites;
+  sites.reserve(names.size());
+  for (const std::string& name : names) {
+    const auto site = std::ranges::find(job.sites, name, &SiteDescription::name);
+    sites.push_back(site != job.sites.end() ? *site : SiteDescription{name});
+  }
+  std::ranges::copy_if(job.sites, std::back_inserter(sites), [&](const SiteDescription& site) {
+    return std::ranges::count(names, site.name) == 0;
+  });
+  job.sites = std::move(sites);
+}
+
+}  // namespace
+
+bool IsLaunchedDirectory(const Path& output_directory, const JobDescription& job) {
+  return job.origin_inode == 0 || job.origin_inode == ReadInode(output_directory);
+}
+
+void AddLaterSites(const JobDescription& later_job, JobDescription& job) {
+  std::vector<std::string> names;
+  std::ranges::transform(later_job.sites, std::back_inserter(names), &SiteDescription::name);
+  MoveSitesToFront(names, job);
+  MergeStoreLocations(job.stores, later_job.stores);
+}
+
+void AddLoggedSites(const Path& output_directory, JobDescription& job) {
+  const LogState state = ReadStoreState(output_directory);
+  if (state.saved_units.empty()) return;
+  MoveSitesToFront(state.stores.site_names, job);
+  MergeStoreLocations(job.stores, state.stores.locations);
+}
+
+}  // namespace metacomm
