@@ -1,17 +1,28 @@
 """--checkpoint-commit: a member with several restart files continues only from the end of a cycle."""
 
+import functools
 import random
 import subprocess
 
 import pytest
 from checkpoint_support import read_checkpoints, wait_for_checkpoint, write_configuration
 from harness import disable_observer
+from resource_support import write_host_configuration
 from table_support import list_column, run_table, start_table
 
 DAY_COUNT = 5
 
 
-def make_model(generator):
+def run_on_random_nodes(commands, generator):
+    """Each part of `commands` between two marks gets one of two nodes."""
+    parts = commands.split("; mark; ")
+    hosts = [generator.choice(["head", "tail"]) + ' -n 1 "$METACOMM_HOST_FILE"' for _ in parts]
+    return "; mark; ".join(
+        f'metacomm-rsh $({host}) "{part}"' for host, part in zip(hosts, parts, strict=True)
+    )
+
+
+def make_model(generator, distribute=lambda commands: commands):
     """Returns a script with 1 to 3 state files and the commit file day.rst. `mark` follows each write."""
     loads, steps, results = [], [], []
     for index in range(generator.randint(1, 3)):
@@ -31,12 +42,12 @@ def make_model(generator):
         elif style == "log":
             write = f"echo 7 >> {name}"
             load = f"{value}=0; [ ! -e {name} ] || {value}=$((7 * $(wc -l < {name})))"
-        step = f"{value}=$(({value} + 7)); {write}"
+        step = f"{value}=$(({value} + 7)); {distribute(write)}"
         steps.append(f"if [ $((day % 2)) = 0 ]; then {step}; fi" if style == "sparse" else step)
         loads.append(load)
         results.append(f"${value}")
     commit = generator.choice(["echo $day > day.rst", "echo $day > new; mv new day.rst"])
-    cycle = "; mark\n".join([*steps, commit, "done"])
+    cycle = "; mark\n".join([*steps, distribute(commit), "done"])
     if generator.random() < 0.25:
         cycle = "{\n" + "; mark\n".join([*steps, "echo $day >&3"]) + "\n} 3> day.rst; mark\ndone"
     return "\n".join(
@@ -51,7 +62,8 @@ def make_model(generator):
     )
 
 
-def test_random_models_continue_to_the_undisturbed_result(workspace):
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_random_models_continue_to_the_undisturbed_result(workspace, node_count):
     member_count, expected_texts = 24, []
     (workspace.directory / "attempts").mkdir()
     for seed in range(member_count):
@@ -61,6 +73,10 @@ def test_random_models_continue_to_the_undisturbed_result(workspace):
         directory.mkdir()
         script = "mark() { :; }\n" + model
         expected_texts.append(subprocess.check_output(["sh", "-c", script], cwd=directory, text=True))
+        if node_count > 1:
+            model = make_model(
+                random.Random(seed), functools.partial(run_on_random_nodes, generator=generator)
+            )
         # The first attempt is interrupted at one of its marks after the first cycle.
         mark_count = model.count("mark")
         prologue = f"""count={generator.randint(mark_count + 1, mark_count * (DAY_COUNT - 1))}
@@ -68,12 +84,19 @@ def test_random_models_continue_to_the_undisturbed_result(workspace):
         mark() {{ sleep 0.03; count=$((count - 1)); [ $count != 0 ] || kill -KILL $$; }}
         """
         workspace.write_file(f"models/{seed}.sh", prologue + model)
+    options = ["--shared-input", "models", "--checkpoint", "*.rst", "--checkpoint-commit", "day.rst"]
+    if node_count > 1:
+        options += ["--nodes", "2", "--cores", "1"]
+        hosts = {"count": 2, "cores": 4, "memory": "4GiB"}
+        configuration = write_host_configuration(workspace, hosts, checkpoint_interval="10ms", max_attempts=1)
+    else:
+        configuration = write_configuration(workspace, worker_count=8, checkpoint_interval="10ms")
     job = run_table(
         workspace,
         "x\n" + "".join(f"{seed}\n" for seed in range(member_count)),
         *["sh", "models/{x}.sh"],
-        options=["--shared-input", "models", "--checkpoint", "*.rst", "--checkpoint-commit", "day.rst"],
-        configuration=write_configuration(workspace, worker_count=8, checkpoint_interval="10ms"),
+        options=options,
+        configuration=configuration,
     )
     rows = job.export_rows("--provenance")
     assert [row["stdout"].split() for row in rows] == [text.split() for text in expected_texts]

@@ -103,4 +103,14 @@ std::optional<uint64_t> ReadBlockedActivity(pid_t pid) {
   return activity;
 }
 
+bool HasSignalHandler(pid_t process_id, int signal_number) {
+  return (ProcessFile(process_id, "status").GetNumber("SigCgt", 16) >> (signal_number - 1) & 1) != 0;
+}
+
+std::vector<pid_t> ListDescendantsWithHandler(int signal_number) {
+  std::vector<pid_t> pids = ListDescendants();
+  std::erase_if(pids, [&](pid_t pid) { return !HasSignalHandler(pid, signal_number); });
+  return pids;
+}
+
 }  // namespace metacomm

@@ -49,4 +49,8 @@ std::vector<pid_t> ListDescendants(pid_t pid = getpid());
 // Otherwise returns a number that changes whenever one of those has run.
 std::optional<uint64_t> ReadBlockedActivity(pid_t pid);
 
+bool HasSignalHandler(pid_t process_id, int signal_number);
+// Returns the descendants of this process that catch the signal.
+std::vector<pid_t> ListDescendantsWithHandler(int signal_number);
+
 }  // namespace metacomm

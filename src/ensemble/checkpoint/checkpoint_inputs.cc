@@ -76,9 +76,12 @@ Bytes CheckpointInputs::DescribeInputs(const AttemptSnapshot& snapshot) const {
     trailer.process_start_time = origin_->process_start_time;
     trailer.attempt_start_time = origin_->attempt_start_time;
   }
-  return Serialize(std::pair(
-      InputList{snapshot.input_digests, snapshot.program_paths, SearchPrograms(snapshot.program_paths)},
-      trailer));
+  ByteWriter writer;
+  WriteValue(writer, InputList{snapshot.input_digests, snapshot.program_paths,
+                               SearchPrograms(snapshot.program_paths)});
+  WriteValue(writer, trailer);
+  WriteValue(writer, snapshot.token_indices);
+  return writer.TakeBytes();
 }
 
 bool CheckpointInputs::AdoptInputs(const SharedBytes& input_list) {
@@ -103,6 +106,9 @@ bool CheckpointInputs::AdoptInputs(const SharedBytes& input_list) {
       origin.paths.insert(path);
     }
   }
+  // The list of release 0.5.0 ends before these.
+  std::map<std::string, uint32_t> token_indices;
+  if (!reader.remaining().empty()) ReadValue(reader, input_list, token_indices);
   // Only the declared inputs can be compared.
   if (!observer.is_active()) {
     return std::ranges::all_of(observer.TakeSnapshot().input_digests, [&](const auto& file) {
@@ -127,7 +133,7 @@ bool CheckpointInputs::AdoptInputs(const SharedBytes& input_list) {
         return !origin.paths.contains(file.first) && file.second.change_time > origin.process_start_time;
       });
   origin_ = std::move(origin);
-  return !has_late_setup_file && !HasLateFile(snapshot);
+  return !has_late_setup_file && !HasLateFile(snapshot) && observer.InheritTokens(std::move(token_indices));
 }
 
 bool CheckpointInputs::IsLateFile(const std::string& path, Duration change_time) const {

@@ -12,6 +12,8 @@
 #include "ensemble/context/launch_environment.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/resources/node_state.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -39,6 +41,13 @@ uint32_t ComputeCheckpointContextId(const ProcessContext& context) {
     return entry.first.starts_with('$') && MatchesVariable(context.job.live_variables, entry.first.substr(1));
   });
   return ComputeContextId(context.job.sites.at(context.site).name, environment);
+}
+
+// A restart file may have a part for each thread, rank or GPU. It is 0 for a unit that declares none.
+uint64_t ComputeResourceChecksum() {
+  ResourceNeeds needs = UnitResources::Find() != nullptr ? UnitResources::Find()->needs() : ResourceNeeds();
+  needs.memory_size = 0;
+  return needs == ResourceNeeds() ? 0 : ComputeChecksum(Serialize(needs));
 }
 
 }  // namespace
@@ -135,8 +144,9 @@ void CheckpointSession::SetFormat(std::string_view format) {
 
 CheckpointKey CheckpointSession::GetKey() {
   if (!key_) {
-    key_ = {attempt_.unit_id, attempt_.min_generation,
-            ComputeChecksum(attempt_.input, format_checksum_ + attempt_.revision)};
+    key_ = {
+        attempt_.unit_id, attempt_.min_generation,
+        ComputeChecksum(attempt_.input, format_checksum_ + attempt_.revision + ComputeResourceChecksum())};
   }
   return *key_;
 }
@@ -336,19 +346,21 @@ bool CheckpointSession::AdmitSize(uint64_t size) {
 
 void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_state) {
   const std::lock_guard call_lock(call_mutex_);
-  Observer& observer = Observer::GetInstance();
-  const AttemptSnapshot snapshot = observer.TakeSnapshot();
+  const std::optional<NodeState> state = QueryAllNodes({.takes_snapshot = true});
+  if (!state) return;
+  const AttemptSnapshot& snapshot = state->snapshot;
   // The end of an allocation signals every process, and is the reason for this checkpoint.
-  const int outside_signal = observer.GetOutsideSignal();
+  const int outside_signal = state->outside_signal;
   // Saving the loaded state again is no progress, so it cannot keep a unit that always fails running.
   if (loaded_checksum_ && compute_state_checksum_(contents) != loaded_checksum_) loaded_checksum_.reset();
   CheckpointParts parts{inputs_.DescribeInputs(snapshot), std::move(contents)};
   const std::lock_guard lock(loop_.mutex());
   if (!is_running_) return;
   if (inputs_.HasLateFile(snapshot)) return loop_.RunInline([this] { DiscardCheckpoints(); });
-  const bool is_disturbed = snapshot.is_disturbed || outside_signal == SIGKILL ||
-                            (outside_signal != 0 && !WasTerminated() && !is_retired_) ||
-                            (is_current_state && snapshot.termination_time > 0s);
+  const bool is_disturbed =
+      snapshot.is_disturbed || outside_signal == SIGKILL ||
+      (outside_signal != 0 && !WasTerminated() && !state->is_terminated && !is_retired_) ||
+      (is_current_state && snapshot.termination_time > 0s);
   const TimePoint now = GetMonotonicTime();
   schedule_.RecordSave(GetHostState(), now);
   has_upload_slot_ = false;

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <utility>
@@ -28,7 +30,8 @@ bool MatchesCommonComponents(const fs::path& pattern, const fs::path& path) {
   return pattern_end == pattern.end() || path_end == path.end();
 }
 
-// A mapping outlives its descriptor.
+}  // namespace
+
 std::set<std::string> ListWritableFiles(pid_t thread_id) {
   std::set<std::string> paths = ListFilesOpenForWriting(thread_id);
   std::ifstream mappings(fmt::format("/proc/{}/maps", thread_id));
@@ -40,8 +43,6 @@ std::set<std::string> ListWritableFiles(pid_t thread_id) {
   }
   return paths;
 }
-
-}  // namespace
 
 bool ArePathsNested(const std::string& first, const std::string& second) {
   return (first + '/').starts_with(second + '/') || (second + '/').starts_with(first + '/');
@@ -109,13 +110,27 @@ CommitStatus CommitGate::AnswerRequest(const CommitRequest& request) {
     rule_ = request.rule;
   }
   if (!rule_) return {};
-  should_hold_ = request.should_hold;
-  handled_serial_ = request.handled_serial;
-  if (!should_hold_ || serial_ <= handled_serial_) ReleaseThreads();
+  if (!request.is_query) {
+    should_hold_ = request.should_hold;
+    handled_serial_ = request.handled_serial;
+    holds_commit_ = request.holds_commit;
+    is_frozen_ = request.is_frozen;
+    ReleaseThreads();
+  }
   CommitStatus status{.is_holding = !held_calls_.empty(),
                       .has_committed = serial_ > 0,
                       .is_observed = is_observed_,
-                      .open_path = open_path_};
+                      .open_path = open_path_,
+                      .latest_serial = serial_,
+                      .is_at_commit = std::ranges::any_of(
+                          held_calls_, [](const auto& call) { return call.second.is_commit; }),
+                      .answer = GetAnswer(),
+                      .has_deferred_termination = has_deferred_termination_};
+  if (request.is_query) return status;
+  if (is_frozen_ && running_calls_.empty()) {
+    const OpenFiles files = FindOpenFiles();
+    status.is_idle = !files.has_commit_file && files.other_path.empty();
+  }
   if (serial_ > handled_serial_ && IsCommitComplete()) {
     status.serial = serial_;
     status.other_paths = other_paths_;
@@ -125,9 +140,12 @@ CommitStatus CommitGate::AnswerRequest(const CommitRequest& request) {
 
 void CommitGate::EndAttempt() {
   if (!rule_) return;
+  should_hold_ = holds_commit_ = is_frozen_ = false;
+  is_signaled_ = has_failed_answer_ = has_deferred_termination_ = false;
+  answering_process_ids_.clear();
   ReleaseThreads();
   rule_.reset();
-  should_hold_ = is_committed_ = may_commit_file_be_open_ = is_terminated_ = false;
+  is_committed_ = may_commit_file_be_open_ = is_terminated_ = false;
   is_observed_ = true;
   handled_serial_ = serial_ = 0;
   open_path_.clear();
@@ -135,8 +153,25 @@ void CommitGate::EndAttempt() {
   closing_threads_.clear();
 }
 
+SignalAnswer CommitGate::GetAnswer() const {
+  if (!is_signaled_) return SignalAnswer::kNone;
+  if (!answering_process_ids_.empty()) return SignalAnswer::kPending;
+  return has_failed_answer_ ? SignalAnswer::kFailed : SignalAnswer::kComplete;
+}
+
+// A script that has not got the signal would take the model's exit for the end of its step.
+bool CommitGate::ShouldHold(const Mutation& mutation) const {
+  return is_frozen_ || (holds_commit_ && mutation.is_commit) ||
+         (is_signaled_ && answering_process_ids_.empty()) ||
+         (should_hold_ && serial_ > handled_serial_ && IsCommitComplete());
+}
+
 void CommitGate::ReleaseThreads() {
   for (auto& [thread_id, mutation] : std::exchange(held_calls_, {})) {
+    if (ShouldHold(mutation)) {
+      held_calls_[thread_id] = std::move(mutation);
+      continue;
+    }
     StartMutation(thread_id, std::move(mutation));
     callbacks_.continue_thread(thread_id);
   }
@@ -173,7 +208,7 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
   }
   if (other_paths_.size() > kMaxOtherPathCount) is_committed_ = false;
   if (!mutation) return;
-  if (should_hold_ && serial_ > handled_serial_ && IsCommitComplete()) {
+  if (ShouldHold(*mutation)) {
     held_calls_[thread_id] = *std::move(mutation);
   } else {
     StartMutation(thread_id, *std::move(mutation));
@@ -234,9 +269,30 @@ void CommitGate::RemoveThread(pid_t thread_id) {
 }
 
 void CommitGate::RecordTermination() {
-  if (!rule_ || rule_->commits_after_termination) return;
+  if (!rule_ || rule_->signal_number != 0) return;
   is_terminated_ = true;
   is_committed_ = IsCommitComplete();
+}
+
+bool CommitGate::DefersTermination() const {
+  return rule_ && rule_->signal_number != 0 && rule_->signal_number != SIGTERM;
+}
+
+// The other processes are about to get it too.
+void CommitGate::RecordSignal(int signal_number) {
+  if (!rule_ || signal_number != rule_->signal_number || is_signaled_) return;
+  for (const pid_t thread_id : callbacks_.list_threads()) {
+    if (IsThreadOf(thread_id, thread_id) && HasSignalHandler(thread_id, signal_number))
+      answering_process_ids_.insert(thread_id);
+  }
+  is_signaled_ = !answering_process_ids_.empty();
+}
+
+// A model may answer with the status 128 plus the signal's number, and the signal may end its wrapper.
+void CommitGate::RecordExit(pid_t thread_id, int status) {
+  if (answering_process_ids_.erase(thread_id) == 0) return;
+  const int ending_signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
+  has_failed_answer_ |= ending_signal > 0 && ending_signal < NSIG && ending_signal != rule_->signal_number;
 }
 
 void CommitGate::RecordUnobserved() {

@@ -15,9 +15,9 @@ namespace metacomm {
 struct CommitRule {
   std::vector<std::string> scratch_paths;  // The names of the scratch directory. Each ends with a slash.
   std::vector<std::string> patterns;       // Relative to it. They include commit_pattern.
-  std::string commit_pattern;
-  bool commits_after_termination = false;  // The model may answer a termination signal with a checkpoint.
-  METACOMM_FIELDS(scratch_paths, patterns, commit_pattern, commits_after_termination)
+  std::string commit_pattern;              // Empty if no file commits.
+  int signal_number = 0;                   // Of --checkpoint-signal.
+  METACOMM_FIELDS(scratch_paths, patterns, commit_pattern, signal_number)
 };
 
 struct CommitRequest {
@@ -25,7 +25,20 @@ struct CommitRequest {
   // Whether a commit with a higher serial than handled_serial stops the threads that would change its files.
   bool should_hold = false;
   uint64_t handled_serial = 0;
-  METACOMM_FIELDS(rule, should_hold, handled_serial)
+  // For a member of several nodes; see NodeCommit.
+  bool holds_commit = false;  // Stops the threads that would write the commit file.
+  bool is_frozen = false;     // Stops those that would change any file of the checkpoint.
+  bool is_query = false;      // The other members have no effect, and the status has no serial.
+  METACOMM_FIELDS(rule, should_hold, handled_serial, holds_commit, is_frozen, is_query)
+};
+
+// How far the processes that handle --checkpoint-signal have answered it. A later value dominates among
+// nodes.
+enum class SignalAnswer : uint8_t {
+  kNone,
+  kComplete,  // All have exited, and no file of the checkpoint can change any more.
+  kFailed,    // Likewise, but another signal has ended one of them.
+  kPending,
 };
 
 // Paths are relative to the scratch directory.
@@ -36,7 +49,13 @@ struct CommitStatus {
   bool is_observed = false;           // False once a process may write without the observer's knowledge.
   std::set<std::string> other_paths;  // Changed since the commit, and matched by no pattern.
   std::string open_path;              // Was open for writing at the latest close of the commit file.
-  METACOMM_FIELDS(serial, is_holding, has_committed, is_observed, other_paths, open_path)
+  uint64_t latest_serial = 0;
+  bool is_at_commit = false;  // A thread that would write the commit file is held.
+  bool is_idle = false;       // With is_frozen: no file of the checkpoint is open or changing.
+  SignalAnswer answer = SignalAnswer::kNone;
+  bool has_deferred_termination = false;  // See CommitGate::DeferTermination.
+  METACOMM_FIELDS(serial, is_holding, has_committed, is_observed, other_paths, open_path, latest_serial,
+                  is_at_commit, is_idle, answer, has_deferred_termination)
 };
 
 // The files are a checkpoint exactly when their latest mutation was the write or rename of the commit file,
@@ -44,7 +63,7 @@ struct CommitStatus {
 class CommitGate {
  public:
   struct Callbacks {
-    std::function<std::vector<pid_t>()> list_threads;
+    std::function<std::vector<pid_t>()> list_threads;  // Of the member.
     std::function<std::string(pid_t, std::string)> find_host_path;
     std::function<void(pid_t)> continue_thread;  // One for which IsHeld was true.
   };
@@ -69,6 +88,15 @@ class CommitGate {
   // A daemon starts processes for the member.
   void RecordUnobserved();
 
+  // Whether the model must get --checkpoint-signal in place of a SIGTERM from outside.
+  bool DefersTermination() const;
+  // Such a SIGTERM was withheld.
+  void DeferTermination() { has_deferred_termination_ = true; }
+  // A thread is about to get a signal from its worker, or from outside the job.
+  void RecordSignal(int signal_number);
+  // `status` is that of waitpid(2).
+  void RecordExit(pid_t thread_id, int status);
+
  private:
   struct Mutation {
     bool is_commit = false;
@@ -88,11 +116,16 @@ class CommitGate {
   bool IsCommitComplete() const;
   void StartMutation(pid_t thread_id, Mutation mutation);
   void UpdateCommit(std::optional<pid_t> stopped_thread_id, bool has_written_commit_file);
+  SignalAnswer GetAnswer() const;
+  bool ShouldHold(const Mutation& mutation) const;
+  // Continues the threads that need not be held any longer.
   void ReleaseThreads();
 
   const Callbacks callbacks_;
   std::optional<CommitRule> rule_;
-  bool should_hold_ = false;
+  bool should_hold_ = false, holds_commit_ = false, is_frozen_ = false;
+  bool is_signaled_ = false, has_failed_answer_ = false, has_deferred_termination_ = false;
+  std::set<pid_t> answering_process_ids_;
   uint64_t handled_serial_ = 0, serial_ = 0;
   bool is_committed_ = false;  // Apart from the commit file, which may still be open.
   bool may_commit_file_be_open_ = false;
@@ -106,6 +139,9 @@ class CommitGate {
   std::map<pid_t, bool> closing_threads_;
 };
 
+// Returns the files that the thread has open for writing, or in a writable mapping, which outlives its
+// descriptor.
+std::set<std::string> ListWritableFiles(pid_t thread_id);
 // Whether one of two relative paths is the other, or is below it.
 bool ArePathsNested(const std::string& first, const std::string& second);
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/time.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -123,8 +124,7 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
   if (!fence_) {
     links_.SetLaunchEpoch(page_.execution.launch_epoch);
     const FenceExecution& execution = page_.execution;
-    fence_.emplace(links_, execution.member_key != 0 ? execution.member_key : unit_id_, execution.generation,
-                   execution.site, execution.execution_id);
+    fence_.emplace(links_, GetUnitKey(), execution.generation, execution.site, execution.execution_id);
     // Another node has needed it.
     fence_->GrantEpoch(page_.granted_epoch);
     page_.is_used = true;
@@ -139,6 +139,25 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
   page_.blocker_epoch = blocker ? blocker->epoch : 0;
   page_.is_waiting = is_blocked_ = true;
   return false;
+}
+
+void FenceGuard::InheritTokens(std::map<std::string, uint32_t> indices) {
+  inherited_indices_ = std::move(indices);
+  page_.is_used = true;
+}
+
+std::map<std::string, uint32_t> FenceGuard::ListTokenIndices() const {
+  std::map<std::string, uint32_t> indices = inherited_indices_;
+  if (fence_) indices.merge(fence_->ListTokenIndices());
+  return indices;
+}
+
+bool FenceGuard::HasLostInheritedFiles() {
+  if (inherited_indices_.empty()) return false;
+  links_.SetLaunchEpoch(page_.execution.launch_epoch);
+  return std::ranges::any_of(inherited_indices_, [&](const auto& entry) {
+    return HasTokenOfOtherSite(links_, {entry.first, GetUnitKey(), entry.second}, page_.execution.site);
+  });
 }
 
 void FenceGuard::WaitWithTimer(const std::function<void()>& wait) const {
@@ -178,7 +197,7 @@ std::optional<uint32_t> FenceGuard::EndExecution(FenceEnding ending) {
   if (fence_) {
     SetFenceTimer(0us);
     if (ending == FenceEnding::kFailure) {
-      fence_->Release();
+      fence_->Release(keeps_released_tokens_);
     } else {
       fence_->GrantEpoch(page_.granted_epoch);
       epoch = fence_->Finish(ending == FenceEnding::kSuccessWithSideEffects);
@@ -186,6 +205,7 @@ std::optional<uint32_t> FenceGuard::EndExecution(FenceEnding ending) {
   }
   fence_.reset();
   new_paths_.clear();
+  inherited_indices_.clear();
   page_.blocker_epoch = page_.granted_epoch = page_.epoch = 0;
   page_.is_used = page_.is_waiting = is_blocked_ = is_outranked_ = false;
   return epoch;

@@ -42,6 +42,14 @@ class FenceGuard {
                      const std::function<std::string(size_t)>& read_path);
   bool AdmitDescriptorWrite(const std::string& resolved_path);
 
+  // The execution continues a checkpoint with these AttemptSnapshot::token_indices.
+  void InheritTokens(std::map<std::string, uint32_t> indices);
+  std::map<std::string, uint32_t> ListTokenIndices() const;
+  // Whether another site may have overwritten the files of the attempts that the execution continues.
+  bool HasLostInheritedFiles();
+  // For units with checkpoints, which must learn of every other execution.
+  void KeepReleasedTokens() { keeps_released_tokens_ = true; }
+
   // Calls `wait`, which a signal interrupts when Poll is due. All signals must be blocked.
   void WaitWithTimer(const std::function<void()>& wait) const;
   // Returns false if it is not due.
@@ -63,10 +71,16 @@ class FenceGuard {
   bool AdmitNewEntry(const std::string& resolved_path);
   bool AdmitAccess(const std::string& resolved_path, FileAccess access);
 
+  uint64_t GetUnitKey() const {
+    return page_.execution.member_key != 0 ? page_.execution.member_key : unit_id_;
+  }
+
   FencePage& page_;
   FileEnvironment& files_;
   const FileRules& rules_;
   FenceDirectoryCache fence_directories_;
+  std::map<std::string, uint32_t> inherited_indices_;
+  bool keeps_released_tokens_ = false;
   const std::string temporary_directory_;
   FenceLinks links_;
   std::set<std::string> used_directories_;

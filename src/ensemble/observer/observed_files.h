@@ -1,6 +1,7 @@
 // What the observer reports about the files of units (docs/internals/observer.md).
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -132,8 +133,13 @@ struct AttemptSnapshot {
   std::map<std::string, Duration> data_change_times;  // Of the data files among input_digests.
   // When a signal from outside the job has first ended one of its processes, since the Unix epoch; or 0.
   Duration termination_time{};
+  bool has_unobserved_process = false;  // A daemon has started it, so abandoned_versions lacks its files.
+  // The private files that it has opened for writing so that they keep their contents.
+  std::set<std::string> extended_paths;
+  // By fence directory: the index of its first token, or of that of an attempt which it continues.
+  std::map<std::string, uint32_t> token_indices;
   METACOMM_FIELDS(input_digests, program_paths, is_disturbed, abandoned_versions, data_change_times,
-                  termination_time)
+                  termination_time, has_unobserved_process, extended_paths, token_indices)
 };
 
 }  // namespace metacomm

@@ -359,7 +359,7 @@ AttemptReport Observer::TakeReport() {
 AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths,
                                        const std::vector<std::string>& program_paths) {
   AttemptSnapshot snapshot;
-  if (is_active() && (page_->has_report || !read_paths.empty()))
+  if (is_active() && (page_->has_report || page_->fence.is_used || !read_paths.empty()))
     snapshot = Deserialize<AttemptSnapshot>(
         SendRequest(Serialize(ObserverRequest{true, read_paths, program_paths})));
   if (is_in_declared_attempt_) declared_inputs_->AddToSnapshot(snapshot);
@@ -373,6 +373,13 @@ void Observer::RecordAbandonedFiles() {
 CommitStatus Observer::ExchangeCommitStatus(const CommitRequest& request) {
   if (!is_active()) return {};
   return Deserialize<CommitStatus>(SendRequest(Serialize(ObserverRequest{.commit = request})));
+}
+
+bool Observer::DefersTermination() const { return is_active() && page_->defers_termination; }
+
+bool Observer::InheritTokens(std::map<std::string, uint32_t> indices) {
+  return !is_active() || indices.empty() ||
+         Deserialize<bool>(SendRequest(Serialize(ObserverRequest{.inherited_tokens = std::move(indices)})));
 }
 
 void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {

@@ -94,6 +94,11 @@ class Observer {
   void RecordAbandonedFiles();
   // See CommitGate. A rule lasts until the next report.
   CommitStatus ExchangeCommitStatus(const CommitRequest& request);
+  // Any thread may call this, also in a child process. See CommitGate::DefersTermination.
+  bool DefersTermination() const;
+  // The attempt continues a checkpoint with these AttemptSnapshot::token_indices. Returns false if it must
+  // not, because another site may have overwritten its files.
+  bool InheritTokens(std::map<std::string, uint32_t> indices);
 
   // The attempts until EndFence are one execution (docs/internals/fences.md).
   void BeginFence(const FenceExecution& execution);

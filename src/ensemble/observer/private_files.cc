@@ -104,7 +104,13 @@ void PrivateFiles::RecordWrite(const std::string& resolved_path, uint64_t offset
     output_appends_[resolved_path] = offset > 0;
 }
 
+bool PrivateFiles::RecordExtension(const std::string& path, int flags) {
+  return (flags & O_ACCMODE) != O_RDONLY && (flags & (O_TRUNC | O_EXCL)) == 0 && Contains(path) &&
+         ((flags & O_APPEND) != 0 || ReadFileVersion(path).size > 0) && extended_paths_.insert(path).second;
+}
+
 void PrivateFiles::FinishReport(AttemptReport& report) {
+  extended_paths_.clear();
   report.storage_fault = std::exchange(storage_fault_, {});
   report.output_appends = std::exchange(output_appends_, {});
   old_outputs_.clear();

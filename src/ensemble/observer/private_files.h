@@ -33,6 +33,10 @@ class PrivateFiles {
   std::optional<std::string> OpenFile(const std::string& path, int flags);
   void RecordWrite(const std::string& resolved_path, uint64_t offset);
 
+  // Call before open(2). Returns whether that makes `path` one of AttemptSnapshot::extended_paths.
+  bool RecordExtension(const std::string& path, int flags);
+  const std::set<std::string>& extended_paths() const { return extended_paths_; }
+
   // Ends the attempt.
   void FinishReport(AttemptReport& report);
 
@@ -46,6 +50,7 @@ class PrivateFiles {
   bool has_little_space_ = false;
   std::map<std::string, FileVersion> old_outputs_;
   std::map<std::string, bool> output_appends_;
+  std::set<std::string> extended_paths_;
 };
 
 }  // namespace metacomm

@@ -18,7 +18,6 @@
 #include <deque>
 #include <fstream>
 #include <random>
-#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -122,8 +121,11 @@ class Tracer {
         code_view_({options_.pin_directory, options_.working_directory, [this] { ContinueExemptCalls(); }},
                    files_, rules_),
         commit_gate_({[this] {
-                        const auto thread_ids = std::views::keys(tracees_);
-                        return std::vector(thread_ids.begin(), thread_ids.end());
+                        std::vector<pid_t> thread_ids;
+                        for (const auto& [thread_id, tracee] : tracees_) {
+                          if (!IsRankThread(thread_id)) thread_ids.push_back(thread_id);
+                        }
+                        return thread_ids;
                       },
                       std::bind_front(&Tracer::FindHostPath, this),
                       [this](pid_t thread_id) { ContinueTracee(thread_id, tracees_[thread_id], 0); }}) {
@@ -321,12 +323,22 @@ class Tracer {
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
     auto [is_snapshot, paths, program_paths, shared_inodes, old_outputs, commit, fence_ending,
-          checks_seen_files] = Deserialize<ObserverRequest>(std::move(request));
+          checks_seen_files, inherited_tokens] = Deserialize<ObserverRequest>(std::move(request));
     if (checks_seen_files) return Serialize(seen_files_.HasChangedPath([this] { ContinueExemptCalls(); }));
     if (fence_ending) return Serialize(fence_.EndExecution(*fence_ending));
     if (commit) {
       page_.has_report = true;
-      return Serialize(commit_gate_.AnswerRequest(*commit));
+      const CommitStatus status = commit_gate_.AnswerRequest(*commit);
+      page_.defers_termination = commit_gate_.DefersTermination();
+      return Serialize(status);
+    }
+    if (inherited_tokens) {
+      UpdateRunningUnit();
+      page_.has_report = true;
+      fence_.InheritTokens(std::move(*inherited_tokens));
+      if (!fence_.HasLostInheritedFiles()) return Serialize(true);
+      fence_.InheritTokens({});
+      return Serialize(false);
     }
     if (old_outputs) {
       private_files_.SetOldOutputs(*old_outputs);
@@ -353,6 +365,9 @@ class Tracer {
         !interruption_.empty() || !unobservable_reason_.empty() || private_files_.has_storage_fault();
     snapshot.abandoned_versions = abandoned_versions_;
     snapshot.termination_time = termination_time_;
+    snapshot.has_unobserved_process = has_unobserved_process_;
+    snapshot.extended_paths = private_files_.extended_paths();
+    snapshot.token_indices = fence_.ListTokenIndices();
     return snapshot;
   }
 
@@ -370,6 +385,7 @@ class Tracer {
     const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
     rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
     fence_.SetUnit(unit_id);
+    if (page_.records_abandoned_files) fence_.KeepReleasedTokens();
     if (page_.is_in_attempt && !attempt_start_time_)
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
     if (page_.is_in_attempt && !checks_writes_) checks_writes_ = private_files_.HasLittleSpace();
@@ -386,6 +402,8 @@ class Tracer {
       tracee.checked_call.reset();
     }
     AttemptReport report = rules_.TakeReport();
+    if (fence_.HasLostInheritedFiles())
+      report.interruption = "another site has written the unit's files since its checkpoint";
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     if (!srun_refusal_.empty()) report.conflict = std::exchange(srun_refusal_, {});
     report.unobservable_reason = unobservable_reason_;
@@ -401,7 +419,8 @@ class Tracer {
     attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
-    page_.has_report = page_.has_fixed_output_path = false;
+    has_unobserved_process_ = false;
+    page_.defers_termination = page_.has_report = page_.has_fixed_output_path = false;
     return report;
   }
 
@@ -470,7 +489,13 @@ class Tracer {
         return HandleWaitStatus(thread_id, kFilterStatus);
     } else if (siginfo_t signal{};
                event == 0 && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) == 0) {
-      RecordSignal(thread_id, tracee, signal);
+      if (signal_number == SIGTERM && commit_gate_.DefersTermination() && !IsRankThread(thread_id) &&
+          IsFromOutside(thread_id, signal)) {
+        commit_gate_.DeferTermination();
+        signal_number = 0;
+      } else {
+        RecordSignal(thread_id, tracee, signal);
+      }
     }
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
@@ -703,6 +728,8 @@ class Tracer {
         if ((flags & O_CREAT) != 0 && private_files_.Contains(path) &&
             ((flags & O_TRUNC) != 0 || access(path.c_str(), F_OK) != 0))
           follow_creation();
+        if (page_.records_abandoned_files && private_files_.RecordExtension(path, static_cast<int>(flags)))
+          page_.has_report = true;
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
         // The descriptor would be lost at the call's exit. That stop is needed only if the call may fail, or
@@ -895,6 +922,7 @@ class Tracer {
     if (!options_.has_declared_files) return StopObserving(thread_id, "has a daemon start its processes");
     rules_.RecordUnobserved("units call " + name);
     commit_gate_.RecordUnobserved();
+    has_unobserved_process_ = true;
     // A member's PATH has a command that refuses it earlier.
     if (const auto refusal = tracee.is_step_launcher ? FindSrunRefusal(thread_id) : std::nullopt) {
       srun_refusal_ = *refusal;
@@ -939,12 +967,15 @@ class Tracer {
   // A worker chains the program's handlers only once it has entered the ensemble.
   static bool HasUnchainedHandler(pid_t thread_id, int signal_number) {
     return ProcessRecord::Attach().GetMode() != ProcessMode::kEnsemble &&
-           (ProcessFile(thread_id, "status").GetNumber("SigCgt", 16) >> (signal_number - 1) & 1) != 0;
+           HasSignalHandler(thread_id, signal_number);
   }
 
   // `is_read` is whether the program has taken the signal, of a known sender, without a handler.
   void RecordSignal(pid_t thread_id, Tracee& tracee, const siginfo_t& signal, bool is_read = false) {
     const int number = signal.si_signo;
+    if (page_.records_abandoned_files && signal.si_code <= SI_USER && !IsRankThread(thread_id) &&
+        (signal.si_pid == options_.process_id || IsFromOutside(thread_id, signal)))
+      commit_gate_.RecordSignal(number);
     if (!IsTerminationSignal(number) && !IsWarningSignal(number)) return;
     const bool is_from_outside = IsFromOutside(thread_id, signal);
     if (IsRankThread(thread_id)) {
@@ -971,6 +1002,7 @@ class Tracer {
   void HandleExit(pid_t thread_id, int status) {
     const auto tracee = tracees_.extract(thread_id);
     commit_gate_.RemoveThread(thread_id);
+    commit_gate_.RecordExit(thread_id, status);
     if (thread_id == options_.thread_id) commit_gate_.EndAttempt();
     RecordClosedFiles(thread_id);
     exited_ids_.push_back(thread_id);
@@ -1016,7 +1048,8 @@ class Tracer {
   std::map<pid_t, Tracee> tracees_;       // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
-  Duration termination_time_{};  // See AttemptSnapshot.
+  Duration termination_time_{};  // See AttemptSnapshot, also for the next.
+  bool has_unobserved_process_ = false;
   std::map<std::pair<std::string, uint64_t>, std::set<off_t>>
       database_read_locks_;                              // By path and process id.
   std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.

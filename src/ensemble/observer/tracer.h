@@ -48,6 +48,7 @@ struct ObserverPage {
   std::atomic<bool> has_report;
   std::atomic<bool> has_seen_files;
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
+  std::atomic<bool> defers_termination;     // See CommitGate::DefersTermination.
   std::atomic<bool> was_rank_terminated;    // The rank itself got SIGTERM from outside the job.
   std::atomic<int> outside_signal;  // A termination signal that a descendant got from outside the job.
   // In both directions.
@@ -85,8 +86,9 @@ struct ObserverRequest {
   std::optional<CommitRequest> commit;      // Its reply is a CommitStatus.
   std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
   bool checks_seen_files = false;           // Its reply is the value of SeenFiles::HasChangedPath.
-  METACOMM_FIELDS(checks_seen_files, fence_ending, is_snapshot, paths, program_paths, shared_inodes,
-                  old_outputs, commit)
+  std::optional<std::map<std::string, uint32_t>> inherited_tokens;  // See FenceGuard::InheritTokens.
+  METACOMM_FIELDS(inherited_tokens, checks_seen_files, fence_ending, is_snapshot, paths, program_paths,
+                  shared_inodes, old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

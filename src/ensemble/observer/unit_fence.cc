@@ -125,10 +125,25 @@ std::optional<uint32_t> UnitFence::Finish(bool has_side_effects) {
   return IsOutranked() ? std::nullopt : std::optional(token_.epoch);
 }
 
-void UnitFence::Release() {
+std::map<std::string, uint32_t> UnitFence::ListTokenIndices() const {
+  std::map<std::string, uint32_t> indices;
+  for (const auto& [path, directory] : directories_) {
+    if (directory.own_index) indices[path] = *directory.own_index;
+  }
+  return indices;
+}
+
+bool HasTokenOfOtherSite(FenceStore& store, FenceKey key, uint16_t site) {
+  for (;; ++key.index) {
+    const std::optional<FenceToken> token = store.ReadToken(key);
+    if (token ? token->site != site : key.index > 0) return token.has_value();
+  }
+}
+
+void UnitFence::Release(bool keeps_tokens) {
   token_.state = FenceToken::State::kReleased;
   for (const auto& [path, directory] : directories_) {
-    if (directory.own_index == 0 && token_.epoch == kFirstFenceEpoch) {
+    if (!keeps_tokens && directory.own_index == 0 && token_.epoch == kFirstFenceEpoch) {
       store_.RemoveToken({path, unit_id_, 0});
     } else {
       StoreEnding(path, directory);

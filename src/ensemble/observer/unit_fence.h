@@ -58,6 +58,9 @@ enum class FileAccess : uint8_t {
   kOverwrite,  // It destroys contents or an entry.
 };
 
+// Whether an execution at another site than `site` has had a token from that of `key` on.
+bool HasTokenOfOtherSite(FenceStore& store, FenceKey key, uint16_t site);
+
 // The fence of one execution, on one of its nodes. Each node takes its own tokens, and those of one execution
 // neither block nor outrank each other.
 class UnitFence {
@@ -83,7 +86,10 @@ class UnitFence {
   // Call one of these once the execution writes no more. Finish returns the epoch of the result, or nullopt
   // if that must be dropped.
   std::optional<uint32_t> Finish(bool has_side_effects);
-  void Release();
+  // With `keeps_tokens`, a token remains even if no other execution has had one.
+  void Release(bool keeps_tokens = false);
+  // Returns the index of the execution's token in each directory where it has one.
+  std::map<std::string, uint32_t> ListTokenIndices() const;
 
  private:
   struct Directory {

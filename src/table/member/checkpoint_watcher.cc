@@ -6,10 +6,11 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/system/process_status.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/interruption.h"
+#include "table/output/file_set.h"
+#include "table/output/output_declaration.h"
 
 namespace metacomm {
 namespace {
@@ -24,34 +25,26 @@ constexpr Duration kMaxHoldPollInterval = 100ms;
 // A model that has waited in vain does not wait again for this part of the interval.
 constexpr int kHoldRetryDivisor = 4;
 constexpr Duration kWarningInterval = 30s;
+// A model may answer --checkpoint-signal for this long after a SIGTERM from outside, as by Slurm's default.
+constexpr Duration kTerminationGracePeriod = 30s;
+constexpr Duration kMinNodeCommitTimeout = 2s;
+// From the end of the processes that have answered the signal to that of the command.
+constexpr Duration kAnswerExitTimeout = 2s;
 
-// Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
-std::function<bool(const FileVersion&)> FindIncompleteFiles() {
-  // open(2) may wait for the disk after it has truncated a file, and before it installs the descriptor.
-  const bool may_be_truncating = ReadBlockedActivity(getpid()).has_value();
-  std::vector<pid_t> pids = ListDescendants();
-  // The tasks of a job step are no descendants of its srun.
-  if (std::ranges::any_of(pids, [](pid_t pid) { return ReadProcessLink(pid, "exe").filename() == "srun"; })) {
-    for (const auto& entry : std::filesystem::directory_iterator("/proc"))
-      pids.push_back(static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10)));
-  }
-  std::set<uint64_t> inode_numbers;
-  for (const pid_t pid : pids) {
-    for (const std::string& path : ListFilesOpenForWriting(pid))
-      inode_numbers.insert(ReadFileVersion(path).inode_number);
-  }
-  // A writer that has closed its files by dying is on the observer's list by now.
-  return [inode_numbers, may_be_truncating,
-          abandoned = Observer::GetInstance().TakeSnapshot().abandoned_versions](const FileVersion& version) {
-    return inode_numbers.contains(version.inode_number) || abandoned.contains(version) ||
-           (may_be_truncating && version.size == 0);
-  };
+// Whether a file is open for writing, or was when its writer was killed or failed.
+bool IsIncomplete(const NodeState& state, const FileVersion& version) {
+  return state.open_inode_numbers.contains(version.inode_number) ||
+         state.snapshot.abandoned_versions.contains(version) ||
+         (state.may_be_truncating && version.size == 0);
+}
+
+CommitStatus QueryAllGates() {
+  return QueryAllNodes({.commit = CommitRequest{.is_query = true}}).value_or(NodeState()).commit;
 }
 
 // A script may go on after a signal from outside has ended one of its steps. With --checkpoint-signal,
 // that may be the wait which the script's trap interrupts.
-bool IsWrittenAfterTermination(const std::vector<FileVersion>& versions) {
-  const Duration time = Observer::GetInstance().TakeSnapshot().termination_time;
+bool IsWrittenAfterTermination(const std::vector<FileVersion>& versions, Duration time) {
   return time > 0s && std::ranges::any_of(versions, [&](const FileVersion& version) {
            // Some file systems keep only seconds.
            const bool is_rounded = version.modification_time % 1s == 0s;
@@ -79,20 +72,28 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
       is_attempt_intact_(std::move(is_attempt_intact)),
       staged_entries_(ListEntries()) {
   session_.SetStateChecksum(ComputeArchiveChecksum);
-  Observer::GetInstance().RecordAbandonedFiles();
   const std::string& commit_pattern = options_.commit_pattern;
   session_.SetFormat(fmt::format("{} {}{}", model_identity, options_.patterns, commit_pattern));
   is_restored_ = session_.LoadCheckpoint(
       [&](const SharedBytes& archive) { UnpackCheckpointFiles(archive, scratch_path_); }, IsArchiveCommitted);
-  saved_files_ = ListEntries().files;
-  if (commit_pattern.empty()) return;
-  is_holding_enabled_ = session_.IsCheckpointDue();
-  Observer::GetInstance().ExchangeCommitStatus(
-      {CommitRule{{scratch_path_ / "", std::filesystem::weakly_canonical(scratch_path_) / ""},
-                  options_.patterns,
-                  commit_pattern,
-                  options_.signal_number != 0},
-       is_holding_enabled_});
+  initial_files_ = saved_files_ = ListEntries().files;
+  NodeQuery query{.records_abandoned_files = true};
+  if (!commit_pattern.empty() || options_.signal_number != 0) {
+    query.commit = {CommitRule{{scratch_path_ / "", std::filesystem::weakly_canonical(scratch_path_) / ""},
+                               options_.patterns,
+                               commit_pattern,
+                               options_.signal_number}};
+    is_holding_enabled_ = !commit_pattern.empty() && session_.IsCheckpointDue();
+    (CountAttemptNodes() > 1 ? query.commit->holds_commit : query.commit->should_hold) = is_holding_enabled_;
+  }
+  QueryAllNodes(query);
+  if (commit_pattern.empty() || CountAttemptNodes() == 1) return;
+  node_commit_.emplace(CountAttemptNodes(),
+                       std::max(session_.interval() / kHoldRetryDivisor, kMinNodeCommitTimeout),
+                       [](size_t node_index, const CommitRequest& request) {
+                         const std::optional<NodeState> state = QueryNode(node_index, {.commit = request});
+                         return state ? std::optional(state->commit) : std::nullopt;
+                       });
 }
 
 // The next attempt is staged as this one was.
@@ -128,35 +129,84 @@ Duration CheckpointWatcher::GetPollInterval() const {
                     is_holding_enabled_ ? kMaxHoldPollInterval : kMaxPollInterval);
 }
 
-void CheckpointWatcher::PollMember() {
-  if (GetMonotonicTime() - poll_time_ < GetPollInterval()) return;
-  poll_time_ = GetMonotonicTime();
-  if (options_.signal_number != 0 && !has_signaled_ && session_.IsHostEnding(kMinWriteTime)) SendSignal();
-  // Without the observer, a file whose writer the batch system has killed looks complete.
-  if (!Observer::GetInstance().is_active() && WasTerminatedFromOutside()) return;
-  if (!options_.commit_pattern.empty()) return PollCommit();
-  if ((session_.IsCheckpointDue() || has_signaled_) && IsSingleFile()) SaveFiles(false, nullptr);
+bool CheckpointWatcher::PollMember() {
+  const bool is_terminated = WasTerminatedFromOutside();
+  if (GetMonotonicTime() - poll_time_ >= GetPollInterval() || (is_terminated && !has_signaled_)) {
+    poll_time_ = GetMonotonicTime();
+    if (options_.signal_number != 0 && PollSignal()) return true;
+    if (node_commit_) {
+      PollNodeCommit();
+    } else if (!options_.commit_pattern.empty()) {
+      PollCommit();
+    } else if ((session_.IsCheckpointDue() || has_signaled_) && IsSingleFile()) {
+      SaveFiles(false, nullptr);
+    }
+  }
+  // A member that writes its checkpoint has until the batch system kills it.
+  return is_terminated && !has_signaled_;
+}
+
+bool CheckpointWatcher::PollSignal() {
+  const std::optional<NodeState> state =
+      QueryAllNodes({.commit = CommitRequest{.is_query = true}, .write_time = kMinWriteTime});
+  if (!state) return false;
+  const CommitStatus& status = state->commit;
+  if (status.has_deferred_termination && !termination_time_) termination_time_ = GetMonotonicTime();
+  if (status.answer == SignalAnswer::kComplete || status.answer == SignalAnswer::kFailed) {
+    has_signaled_ = true;
+    const TimePoint now = GetMonotonicTime();
+    if (!answer_time_) answer_time_ = now;
+    if (status.is_holding && ListEntries().files == initial_files_) {
+      ReportWarning(
+          "--checkpoint-signal stores no checkpoint of some members, because only their script writes it; "
+          "give the script a trap for that signal");
+    }
+    // The script may have begun its next step, or a filter may still write the model's output.
+    if (status.is_holding || status.answer == SignalAnswer::kFailed ||
+        now > *answer_time_ + kAnswerExitTimeout)
+      return true;
+  }
+  if (!has_signaled_ && (state->is_host_ending || termination_time_)) {
+    // The model's answer may follow at once.
+    next_hold_time_ = {};
+    if (node_commit_ && !std::exchange(is_holding_enabled_, true)) node_commit_->Release(true);
+    has_signaled_ =
+        QueryAllNodes({.signal_number = options_.signal_number}).value_or(NodeState()).has_signaled;
+    if (has_signaled_ && session_.IsHostEnding(kMinWriteTime)) session_.RetireWorker();
+  }
+  const bool is_late = termination_time_ &&
+                       (!has_signaled_ || GetMonotonicTime() > *termination_time_ + kTerminationGracePeriod);
+  is_preempted_ |= state->is_host_ending && (has_signaled_ || is_late);
+  return is_late;
+}
+
+bool CheckpointWatcher::FinishSignal() {
+  if (options_.signal_number != 0 && QueryAllGates().answer != SignalAnswer::kNone) has_signaled_ = true;
+  return has_signaled_ || termination_time_;
 }
 
 void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
   const int signal_number = options_.signal_number;
+  const CommitStatus gates = signal_number != 0 ? QueryAllGates() : CommitStatus();
   // A model may answer the signal with the status 128 plus its number, and the signal may end its wrapper.
   const bool has_exited = (outcome.kind == CommandOutcome::Kind::kExited && outcome.code < 128) ||
                           (has_signaled_ && GetEndingSignal(outcome) == signal_number);
   const bool has_answered_signal =
-      has_exited && (has_signaled_ || (signal_number != 0 && outcome.outside_signal == signal_number));
-  if (const CommitStatus status = QueryCommit(false); status.is_observed) {
+      gates.answer != SignalAnswer::kNone
+          ? gates.answer == SignalAnswer::kComplete
+          : has_exited && !gates.has_deferred_termination &&
+                (has_signaled_ || (signal_number != 0 && outcome.outside_signal == signal_number));
+  // With several nodes, only PollNodeCommit knows the order of the writes.
+  if (node_commit_ && QueryAllGates().is_observed) {
+    if (has_answered_signal && is_holding_enabled_) PollNodeCommit();
+  } else if (const CommitStatus status = node_commit_ ? CommitStatus() : QueryCommit(false);
+             status.is_observed) {
     if (status.serial != 0) SaveCommit(status, true);
-  } else if (has_answered_signal || (IsSingleFile() && (has_exited || Observer::GetInstance().is_active()))) {
+  } else if (has_answered_signal || IsSingleFile()) {
+    is_ended_cleanly_ =
+        has_answered_signal || (has_exited && outcome.code == 0 && outcome.outside_signal == 0);
     SaveFiles(true, nullptr);
   }
-}
-
-// The signal would end a process without a handler, such as the shell that waits for the model.
-void CheckpointWatcher::SendSignal() {
-  for (const pid_t pid : ListDescendantsWithHandler(options_.signal_number))
-    has_signaled_ = kill(pid, options_.signal_number) == 0 || has_signaled_;
-  if (has_signaled_) session_.RetireWorker();
 }
 
 bool CheckpointWatcher::NamesDirectory() const {
@@ -177,16 +227,20 @@ CommitStatus CheckpointWatcher::QueryCommit(bool should_hold) {
       {.should_hold = should_hold, .handled_serial = saved_serial_});
 }
 
-void CheckpointWatcher::ReportCommitWarning(std::string_view cause) {
+void CheckpointWatcher::ReportWarning(const std::string& warning) {
   if (GetMonotonicTime() < next_warning_time_) return;
   next_warning_time_ = GetMonotonicTime() + kWarningInterval;
-  session_.ReportWarning(
-      fmt::format("--checkpoint-commit {} commits no checkpoint of some members, because {}",
-                  options_.commit_pattern, cause));
+  session_.ReportWarning(warning);
+}
+
+void CheckpointWatcher::ReportCommitWarning(std::string_view cause) {
+  ReportWarning(fmt::format("--checkpoint-commit {} commits no checkpoint of some members, because {}",
+                            options_.commit_pattern, cause));
 }
 
 void CheckpointWatcher::CheckCommitUse() {
-  const CommitStatus status = QueryCommit(false);
+  if (options_.commit_pattern.empty()) return;
+  const CommitStatus status = QueryAllGates();
   if (!status.is_observed || status.has_committed || is_restored_ || !status.open_path.empty()) return;
   try {
     if (ListEntries().files != saved_files_) ReportCommitWarning("they have not written that file");
@@ -195,12 +249,7 @@ void CheckpointWatcher::CheckCommitUse() {
   }
 }
 
-void CheckpointWatcher::PollCommit() {
-  if (!session_.IsCheckpointDue() && !has_signaled_) {
-    if (is_holding_enabled_) QueryCommit(false);
-    return;
-  }
-  const CommitStatus status = QueryCommit(GetMonotonicTime() >= next_hold_time_);
+void CheckpointWatcher::HandleMissingCommit(const CommitStatus& status) {
   if (!status.is_observed) {
     if (IsSingleFile()) {
       SaveFiles(false, nullptr);
@@ -210,6 +259,35 @@ void CheckpointWatcher::PollCommit() {
   } else if (!status.open_path.empty()) {
     ReportCommitWarning(fmt::format("they keep {} open for writing", status.open_path));
   }
+}
+
+void CheckpointWatcher::PollNodeCommit() {
+  const bool is_due = session_.IsCheckpointDue() || has_signaled_;
+  const CommitStatus gates = is_due ? QueryAllGates() : CommitStatus();
+  if (is_due) HandleMissingCommit(gates);
+  if (!gates.is_observed || GetMonotonicTime() < next_hold_time_) {
+    if (std::exchange(is_holding_enabled_, false)) node_commit_->Release(false);
+    return;
+  }
+  is_holding_enabled_ = true;
+  const NodeCommit::Outcome outcome = node_commit_->Poll(GetMonotonicTime());
+  if (outcome == NodeCommit::Outcome::kWaiting) return;
+  const uint64_t serial = outcome == NodeCommit::Outcome::kCommitted ? node_commit_->QueryCommit().serial : 0;
+  const bool is_saved = serial != 0 && SaveFiles(has_signaled_, [&](const CheckpointEntries& entries) {
+                          const CommitStatus status = node_commit_->QueryCommit();
+                          return status.serial == serial && !HasChangedLinkTarget(entries, status);
+                        });
+  if (!is_saved) next_hold_time_ = GetMonotonicTime() + session_.interval() / kHoldRetryDivisor;
+  node_commit_->Release(is_holding_enabled_ = is_saved && has_signaled_);
+}
+
+void CheckpointWatcher::PollCommit() {
+  if (!session_.IsCheckpointDue() && !has_signaled_) {
+    if (is_holding_enabled_) QueryCommit(false);
+    return;
+  }
+  const CommitStatus status = QueryCommit(GetMonotonicTime() >= next_hold_time_);
+  HandleMissingCommit(status);
   if (status.serial == 0 && !status.is_holding) return;
   if (status.serial != 0 && SaveCommit(status, false)) {
     saved_serial_ = status.serial;
@@ -227,6 +305,48 @@ bool CheckpointWatcher::SaveCommit(const CommitStatus& status, bool is_final) {
   });
 }
 
+std::optional<NodeState> CheckpointWatcher::QueryFiles(bool is_final) {
+  const auto query_nodes = [&] {
+    return QueryAllNodes(
+        {.lists_open_files = true, .lists_other_processes = lists_other_processes_, .takes_snapshot = true});
+  };
+  std::optional<NodeState> state = query_nodes();
+  if (!state || !state->snapshot.has_unobserved_process) return state;
+  // Only the first node knows of an srun.
+  if (CountAttemptNodes() > 1 && !std::exchange(lists_other_processes_, true)) state = query_nodes();
+  // A file whose writer the batch system has killed unobserved looks complete.
+  const bool may_have_killed_writer =
+      !state ||
+      (is_final ? !is_ended_cleanly_ : state->is_terminated || state->snapshot.termination_time > 0s);
+  return may_have_killed_writer ? std::nullopt : state;
+}
+
+bool CheckpointWatcher::OmitsGrowingOutput(const CheckpointEntries& entries, const NodeState& state) {
+  std::set<uint64_t> growing_inode_numbers = state.open_inode_numbers;
+  for (const std::string& path : state.snapshot.extended_paths)
+    growing_inode_numbers.insert(ReadFileVersion(path).inode_number);
+  for (const FileVersion& version : state.snapshot.abandoned_versions)
+    growing_inode_numbers.insert(version.inode_number);
+  const std::set<std::string> unchanged_paths = scratch_.ListUnchangedOutputs();
+  for (const auto& [pattern, declaration] : scratch_.value_outputs()) {
+    // A declared shape shows that the start is missing.
+    if (!declaration->has_variable_length) continue;
+    for (const std::string& path : ListMatchingFiles(scratch_path_, pattern)) {
+      if (entries.files.contains(scratch_.ResolveTarget(path)) || unchanged_paths.contains(path)) continue;
+      const bool is_file_set = declaration->kind == OutputKind::kFile && path != pattern;
+      if (!is_file_set && !state.snapshot.has_unobserved_process &&
+          !growing_inode_numbers.contains(ReadFileVersion(scratch_path_ / path).inode_number))
+        continue;
+      ReportWarning(
+          fmt::format("some members have no checkpoint, because it would lack the start of their output "
+                      "{0}; add --checkpoint '{1}', or declare the output's shape or size",
+                      declaration->name, declaration->file));
+      return true;
+    }
+  }
+  return false;
+}
+
 bool CheckpointWatcher::SaveFiles(bool is_final,
                                   const std::function<bool(const CheckpointEntries&)>& is_unchanged) {
   try {
@@ -235,19 +355,24 @@ bool CheckpointWatcher::SaveFiles(bool is_final,
     if (entries.files.empty() || (!is_final && !is_unchanged && !entries.directories.empty())) return false;
     // Without a commit file, a write shows only in the versions.
     if (!is_unchanged && entries.files == saved_files_) return true;
-    const auto has_incomplete_file = [&] {
-      return std::ranges::any_of(entries.files, FindIncompleteFiles(), &FileVersions::value_type::second);
-    };
-    if (has_incomplete_file()) return false;
+    const std::optional<NodeState> state = QueryFiles(is_final);
+    if (!state ||
+        std::ranges::any_of(entries.files,
+                            [&](const auto& file) { return IsIncomplete(*state, file.second); }) ||
+        OmitsGrowingOutput(entries, *state))
+      return false;
     const ArchivePaths paths = SelectArchivePaths(entries);
     uint64_t size = 0;
     for (const std::string& path : paths.files) size += entries.files.at(path).size;
     if (!session_.AdmitSize(size) || (!is_final && !session_.RequestUploadSlot())) return false;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
+      const std::optional<NodeState> later_state = QueryFiles(is_final);
       // A single file that the model has replaced by a rename is still complete.
-      return std::ranges::none_of(versions, FindIncompleteFiles()) &&
+      return later_state &&
+             std::ranges::none_of(versions, std::bind_front(IsIncomplete, std::cref(*later_state))) &&
              (entries.files.size() == 1 || ListEntries().files == entries.files) &&
-             (options_.signal_number != 0 || !IsWrittenAfterTermination(versions));
+             (options_.signal_number != 0 ||
+              !IsWrittenAfterTermination(versions, later_state->snapshot.termination_time));
     };
     std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
     if (!archive || (is_unchanged && !is_unchanged(entries)) || !is_attempt_intact_()) return false;

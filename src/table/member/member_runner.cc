@@ -110,11 +110,8 @@ void MemberRunner::ApplyDirectories() {
 bool MemberRunner::ShouldAbortCommand() {
   storage_monitor_.SampleFreeSpace();
   if (storage_monitor_.ProbeStorage(kStorageProbeInterval)) return true;
-  const bool is_terminated = WasTerminatedFromOutside();
-  if (checkpoints_ && checkpoints_->FindRefusal()) return true;
-  if (checkpoints_) checkpoints_->PollMember();
-  // A member that writes its checkpoint has until the batch system kills it.
-  return is_terminated && !(checkpoints_ && checkpoints_->has_signaled());
+  return checkpoints_ ? checkpoints_->FindRefusal() || checkpoints_->PollMember()
+                      : WasTerminatedFromOutside();
 }
 
 void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const MemberStager::CommandLine& line) {
@@ -257,7 +254,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (checkpoints_ && FindFailedWrite(AsText(outcome_.standard_error))) {
     // A buffer may have delayed the message until after a checkpoint.
     if (checkpoints_->has_saved()) CheckpointSession::Find()->RestartAttempt();
-  } else if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside())) {
+  } else if (checkpoints_ && (result.kind == Kind::kInterruption || result.kind == Kind::kPreemption ||
+                              WasTerminatedFromOutside())) {
     checkpoints_->SaveFinalCheckpoint(outcome_);
   } else if (checkpoints_ && result.kind == Kind::kSuccess) {
     checkpoints_->CheckCommitUse();
@@ -402,8 +400,10 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   outcome_ = command_runner_.ExecuteCommand(command_);
   if (outcome_.kind == CommandOutcome::Kind::kNotStarted)
     return DescribeStartFailure(command_.process.executable, outcome_.code);
-  if (checkpoints_ && checkpoints_->has_signaled())
-    return {Kind::kInterruption, "the member got --checkpoint-signal"};
+  if (checkpoints_ && checkpoints_->FinishSignal()) {
+    return {checkpoints_->is_preempted() ? Kind::kPreemption : Kind::kInterruption,
+            "the member got --checkpoint-signal or SIGTERM"};
+  }
   attempt.standard_output = AsText(outcome_.standard_output);
 
   FailureMessage message;

@@ -30,8 +30,9 @@ struct NodeAssignment {
 // The answer.
 struct NodeAddress {
   std::string host, slurm_name;
-  SocketAddress address;  // Of its server of commands. Empty for the first node.
-  METACOMM_FIELDS(host, slurm_name, address)
+  SocketAddress address;    // Of its server of commands. Empty for the first node.
+  uint16_t query_port = 0;  // There, its worker answers each NodeQuery with a NodeState.
+  METACOMM_FIELDS(host, slurm_name, address, query_port)
 };
 
 // After that, both send single bytes.
@@ -47,8 +48,10 @@ enum class NodeSignal : uint8_t {
 
 struct NodeReport {
   AttemptReport observation;
-  uint32_t fence_epoch = 0;  // As in FenceStatus.
-  METACOMM_FIELDS(observation, fence_epoch)
+  uint32_t fence_epoch = 0;    // As in FenceStatus.
+  int outside_signal = 0;      // See Observer::GetOutsideSignal.
+  bool is_terminated = false;  // Its worker has got SIGTERM from outside.
+  METACOMM_FIELDS(observation, fence_epoch, outside_signal, is_terminated)
 };
 
 struct NodeFenceEnding {

@@ -65,6 +65,25 @@ std::vector<NodeAddress> NodeGroup::ListNodes() const {
   return addresses;
 }
 
+std::optional<Bytes> NodeGroup::ExchangeQuery(size_t node_index, ByteView query) const {
+  const Node& node = nodes_.at(node_index);
+  if (!node.query_socket) {
+    FileDescriptor& socket = node.query_socket.emplace();
+    try {
+      socket = ConnectToNode({node.address.address.host, node.address.query_port}, invitation_.token,
+                             silence_timeout_);
+    } catch (const Error& error) {
+      LogMessage(error.what());
+    }
+  }
+  if (!node.query_socket || !*node.query_socket) return std::nullopt;
+  SetReceiveTimeout(node.query_socket->get(), silence_timeout_);
+  SendMessage(node.query_socket->get(), query);
+  std::optional<Bytes> reply = ReceiveMessage(node.query_socket->get());
+  if (!reply) node.query_socket.emplace();
+  return reply;
+}
+
 void NodeGroup::LoseNode(Node& node) {
   node.socket = {};
   if (lost_host_.empty()) lost_host_ = node.address.host;
@@ -84,7 +103,9 @@ void NodeGroup::ReadSignals(Node& node) {
       node.fence = Deserialize<FenceStatus>(std::move(*message));
       continue;
     }
-    auto [report, epoch] = Deserialize<NodeReport>(std::move(*message));
+    auto [report, epoch, outside_signal, is_terminated] = Deserialize<NodeReport>(std::move(*message));
+    if (outside_signal != 0) outside_signal_ = outside_signal;
+    is_terminated_ |= is_terminated;
     reports_.push_back(std::move(report));
     node.fence = {.epoch = epoch};
     node.has_ended = true;

@@ -22,6 +22,11 @@ class NodeGroup {
   // Blocks until the nodes have ended their processes, or are lost. Returns what they have observed.
   std::vector<AttemptReport> EndNodes();
 
+  // These two are for the attempt's code, on one thread at a time, which need not hold the loop's mutex.
+  size_t GetFurtherNodeCount() const { return nodes_.size(); }
+  // Blocks. Returns nullopt if the node is silent, now or at an earlier query.
+  std::optional<Bytes> ExchangeQuery(size_t node_index, ByteView query) const;
+
   // As in FenceExecution.
   uint64_t execution_id() const { return execution_id_; }
   // Passes the master's grant to all nodes, this one included. Returns the status of the one that is blocked
@@ -34,6 +39,9 @@ class NodeGroup {
   // Empty unless one is lost, has ended early, or has exceeded its memory.
   const std::string& lost_host() const { return lost_host_; }
   bool has_exceeded_memory() const { return has_exceeded_memory_; }
+  // These two are as in NodeReport, for any node that has ended.
+  int outside_signal() const { return outside_signal_; }
+  bool is_terminated() const { return is_terminated_; }
 
  private:
   struct Node {
@@ -42,6 +50,7 @@ class NodeGroup {
     int64_t missed_count = 0;
     FenceStatus fence;
     bool has_ended = false;
+    mutable std::optional<FileDescriptor> query_socket;  // From the first query on. Closed after a failure.
   };
 
   void ReadSignals(Node& node);
@@ -53,7 +62,8 @@ class NodeGroup {
   std::vector<Node> nodes_;
   std::vector<AttemptReport> reports_;
   std::string lost_host_;
-  bool has_exceeded_memory_ = false;
+  bool has_exceeded_memory_ = false, is_terminated_ = false;
+  int outside_signal_ = 0;
   uint64_t execution_id_ = 0;
   uint32_t granted_epoch_ = 0;
 };

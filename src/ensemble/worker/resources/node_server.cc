@@ -18,6 +18,8 @@
 #include "base/system/old_kernel.h"
 #include "base/system/orphan_processes.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/resources/node_state.h"
 #include "transport/socket.h"
 
 namespace metacomm {
@@ -104,11 +106,11 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
   const FileDescriptor listener = ListenOn({GetLocalAddress(first_node).host, 0});
   SendMessage(first_node,
               Serialize(NodeAddress{options.host, std::string(GetEnvironmentVariable("SLURMD_NODENAME")),
-                                    GetLocalAddress(listener.get())}));
+                                    GetLocalAddress(listener.get()), options.query_port}));
   sigset_t termination;
   sigemptyset(&termination);
   sigaddset(&termination, SIGTERM);
-  const FileDescriptor signals(signalfd(-1, &termination, SFD_CLOEXEC));
+  FileDescriptor signals(signalfd(-1, &termination, SFD_CLOEXEC));
   // It counts heartbeats, so that a suspension of this host is no silence.
   int64_t missed_count = 0;
   uint32_t granted_epoch = 0;
@@ -117,7 +119,8 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
     pollfd events[] = {
         {first_node, POLLIN}, {kWorkerDescriptor, POLLIN}, {listener.get(), POLLIN}, {signals.get(), POLLIN}};
     poll(events, std::size(events), static_cast<int>(kNodeHeartbeatInterval / 1ms));
-    if (events[3].revents != 0) return false;
+    if (events[3].revents != 0 && !Observer::GetInstance().DefersTermination()) return false;
+    if (events[3].revents != 0) signals = {};
     NodeSignal received{};
     if (events[1].revents != 0) {
       if (read(kWorkerDescriptor, &received, 1) > 0) SendNodeSignal(first_node, received);
@@ -156,7 +159,11 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
   dup2(first_node, kFirstNodeDescriptor);
   CloseDescriptorsFrom(kFirstNodeDescriptor + 1);
   AdoptOrphans();
-  signal(SIGCHLD, SIG_DFL);
+  // All are blocked. A handler would make this process look like a model that takes --checkpoint-signal.
+  for (int number = 1; number < SIGRTMIN; ++number) {
+    struct sigaction action{};
+    __sigaction(number, &action, nullptr);
+  }
   bool has_ended = false;
   try {
     Observer::GetInstance().InstallFilter();
@@ -176,7 +183,10 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
 NodeServer::NodeServer(NodeServerOptions options)
     : first_node_(ConnectToNode({options.invitation.address, options.invitation.port},
                                 options.invitation.token, options.silence_timeout)),
+      query_listener_(ListenOn({GetLocalAddress(first_node_.get()).host, 0})),
+      token_(options.invitation.token),
       silence_timeout_(options.silence_timeout) {
+  options.query_port = GetLocalAddress(query_listener_.get()).port;
   SetReceiveTimeout(first_node_.get(), options.silence_timeout);
   std::optional<Bytes> message = ReceiveMessage(first_node_.get());
   if (!message) throw Error(ErrorCode::kSystem, "the first node of a member has ended its attempt early");
@@ -208,7 +218,27 @@ NodeServer::NodeServer(NodeServerOptions options)
   ThrowSystemError("cannot create the process for a member's further node");
 }
 
+void NodeServer::AnswerQueries() {
+  FileDescriptor connection;
+  while (true) {
+    pollfd events[] = {{socket_.get(), POLLIN},
+                       {connection ? connection.get() : query_listener_.get(), POLLIN}};
+    if (poll(events, std::size(events), -1) <= 0) continue;
+    if (events[0].revents != 0) break;
+    if (!connection) {
+      connection = AcceptSocket(query_listener_.get());
+      if (connection && !AuthenticateNode(connection.get(), token_, silence_timeout_ / 2)) connection = {};
+    } else if (std::optional<Bytes> query = ReceiveMessage(connection.get())) {
+      SendMessage(connection.get(), Serialize(AnswerNodeQuery(Deserialize<NodeQuery>(std::move(*query)))));
+    } else {
+      connection = {};
+    }
+  }
+  query_listener_ = {};
+}
+
 AttemptReport NodeServer::WaitForEnd() {
+  if (pid_ > 0) AnswerQueries();
   // The status cannot tell, since a program may reap this process's children.
   NodeSignal signal{};
   while (pid_ > 0 && read(socket_.get(), &signal, 1) < 0 && errno == EINTR) continue;
@@ -219,7 +249,9 @@ AttemptReport NodeServer::WaitForEnd() {
   std::optional<Bytes> message;
   if (signal == NodeSignal::kEnded) {
     const uint32_t epoch = observer.UpdateFence(0).epoch;
-    SendNodeSignal(first_node_.get(), signal, Serialize(NodeReport{report, epoch}));
+    SendNodeSignal(
+        first_node_.get(), signal,
+        Serialize(NodeReport{report, epoch, observer.GetOutsideSignal(), WasTerminatedFromOutside()}));
     // The first node may wait for each other one as long as for a silent one.
     SetReceiveTimeout(first_node_.get(), 2 * silence_timeout_);
     if (epoch != 0) message = ReceiveMessage(first_node_.get());

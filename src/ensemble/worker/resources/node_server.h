@@ -14,6 +14,7 @@ struct NodeServerOptions {
   Variables variables;  // They replace those that a command brings from its node.
   Duration silence_timeout{};
   std::function<void(uint64_t unit_id)> begin_observation;
+  uint16_t query_port = 0;  // NodeServer sets it.
 };
 
 // A child process on a further node of an attempt, which runs the commands of metacomm-rsh. It kills them
@@ -30,8 +31,12 @@ class NodeServer {
   AttemptReport WaitForEnd();
 
  private:
+  // Returns when the child process has ended, or has sent a signal.
+  void AnswerQueries();
+
   pid_t pid_ = 0;
-  FileDescriptor socket_, first_node_;
+  FileDescriptor socket_, first_node_, query_listener_;
+  const std::string token_;
   const Duration silence_timeout_;
   std::vector<std::string> own_private_directories_;
 };

@@ -220,6 +220,10 @@ void UnitResources::ApplyVariablesToProcess() {
       forced_outcome_ = DescribeExcess(needs_.memory_size > 0 ? needs_.memory_size : host_.memory_size / 2);
     } else if (!nodes_->lost_host().empty() && has_run && !forced_outcome_) {
       forced_outcome_ = {OutcomeKind::kPreemption, "the member has lost its node " + nodes_->lost_host()};
+    } else if (nodes_->outside_signal() != 0 && has_run && !forced_outcome_ &&
+               outcome.kind != OutcomeKind::kOutOfMemory && outcome.kind != OutcomeKind::kPreemption) {
+      forced_outcome_ = {nodes_->is_terminated() ? OutcomeKind::kPreemption : OutcomeKind::kInterruption,
+                         DescribeOutsideSignal(nodes_->outside_signal())};
     }
   }
   if (forced_outcome_) {

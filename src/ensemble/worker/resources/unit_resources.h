@@ -60,6 +60,9 @@ class UnitResources {
   std::set<std::string> TakeChangedNames() { return std::exchange(changed_names_, {}); }
   // To be put first in its PATH, unless it is empty.
   std::string GetCommandDirectory() const;
+  const ResourceNeeds& needs() const { return needs_; }
+  // Empty unless it has further nodes.
+  const std::optional<NodeGroup>& nodes() const { return nodes_; }
   size_t GetNodeCount() const { return needs_.GetHostCount(); }
 
  private:

@@ -217,14 +217,6 @@ class Reaper {
 
 }  // namespace
 
-std::vector<pid_t> ListDescendantsWithHandler(int signal_number) {
-  std::vector<pid_t> pids = ListDescendants();
-  std::erase_if(pids, [&](pid_t pid) {
-    return (ProcessFile(pid, "status").GetNumber("SigCgt", 16) >> (signal_number - 1) & 1) == 0;
-  });
-  return pids;
-}
-
 void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
   // The agent kills the process group of a worker that has exited.
   setpgid(0, 0);

@@ -35,9 +35,6 @@ struct ExitReport {
                   unfinished_paths, peak_memory_size)
 };
 
-// Returns the descendants of this process that catch the signal.
-std::vector<pid_t> ListDescendantsWithHandler(int signal_number);
-
 // For a child that has just been forked, with all signals blocked. `descriptors` are the commands' standard
 // output and standard error, and a socket. On that, it answers each SpawnRequest with an ExitReport once the
 // command and its descendants have ended; an empty message kills them. When the socket is closed, it calls

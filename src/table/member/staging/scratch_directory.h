@@ -32,6 +32,9 @@ class ScratchDirectory {
   void MarkValueOutput(const std::string& target, const OutputDeclaration* declaration) {
     value_outputs_.emplace_back(target, declaration);
   }
+  const std::vector<std::pair<std::string, const OutputDeclaration*>>& value_outputs() const {
+    return value_outputs_;
+  }
   // Makes AddLinks keep a link in the name of an output that has an old version. That version is then added
   // by its real name, and is subject to ListUnchangedOutputs and ListExtendedOutputs.
   void KeepOutputLinks() { keeps_output_links_ = true; }
