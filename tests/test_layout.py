@@ -23,6 +23,7 @@ OLD_FORMAT_READERS = {
     "result_log/state/log_lineage.cc",
     "result_log/state/record_type.h",
     "spool/spool.h",
+    "study/definition/stage_identity.cc",
     "study/planner/finality_planner.cc",
     "study/planner/member_tracker.cc",
     "table/input/logged_table.h",

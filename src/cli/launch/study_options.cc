@@ -10,6 +10,7 @@
 #include "launcher/supervisor/row_append.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
+#include "study/definition/stage_identity.h"
 #include "study/definition/stored_study.h"
 #include "study/definition/study_file.h"
 #include "study/definition/study_installation.h"
@@ -55,11 +56,13 @@ CommandLine MatchRunningStudy(StudyDefinition study, const StudyDefinition& runn
 }
 
 // Leaves any difference other than appended rows to RunJob.
-void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may_append,
+void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& parsed_study, bool may_append,
                    RunOptions& options) {
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<StudyDefinition> stored = FindLivePlan(directory) ? LoadStudy(directory) : std::nullopt;
   if (!stored) return;
+  const auto study = std::make_shared<StudyDefinition>(*parsed_study);
+  InheritStageChecksums(*study, *stored);
   const auto has_logged_rows = [study, directory] {
     const std::optional<LogState> state = ReadLogState(directory);
     return state && !FindExtendedStage(*study, state->job->attributes);
@@ -68,7 +71,7 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may
   const bool is_extended = IsExtendedStudy(*study, *stored);
   // An earlier command may have been killed after it had stored the rows.
   if (!FindExtendedStage(*study, stored_attributes) && (!may_append || !is_extended || has_logged_rows())) {
-    if (!options.accepts_changes) options.program = MatchRunningStudy(*study, *stored);
+    if (!options.accepts_changes) options.program = MatchRunningStudy(*parsed_study, *stored);
     return;
   }
   if (!is_extended) {
@@ -136,13 +139,13 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
 
   options.program = MakeStudyProgram(*study);
   DeployToSites(options.config, options.program);
-  options.prepare =
-      [study, resume = StudyResumeOptions{may_append, options.accepts_changes}](const Path& directory) {
-        RefuseForeignSummaries(*study, directory);
-        InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
-        StoreInputFiles(MergeStageFiles(*study), directory);
-        StoreRankProgram(MakeStudyProgram(*study), directory);
-      };
+  options.prepare = [study, resume = StudyResumeOptions{may_append, options.accepts_changes,
+                                                        file_options.site_names}](const Path& directory) {
+    RefuseForeignSummaries(*study, directory);
+    InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
+    StoreInputFiles(MergeStageFiles(*study), directory);
+    StoreRankProgram(MakeStudyProgram(*study), directory);
+  };
   options.match_live_program = [study](const Path& directory) {
     const std::optional<StudyDefinition> stored = LoadStudy(directory);
     return stored ? MatchRunningStudy(*study, *stored) : MakeStudyProgram(*study);

@@ -61,7 +61,9 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   const ResumePlan plan = PlanResume();
   BeginLaunchGeneration();
   DiscardUnauditedUnits();
-  if (!differences.empty() || IsNewRecomputation()) {
+  const bool has_pending_retry = plan.retry.unit_ranges && !plan.retry.unit_ranges->empty() &&
+                                 !state.generations.HasAppliedRequest(plan.retry.id);
+  if (!differences.empty() || (plan.forgets_inputs && has_pending_retry) || IsNewRecomputation()) {
     revisions_.BeginRevision();
     // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
     if (!AddsDependentUnits() && (!ensemble.recomputes_changed_inputs || plan.forgets_inputs))
@@ -75,9 +77,11 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   } else {
     repeats_recomputation_ = state.job && state.steering.recomputes && revisions_.accepts_master_changes();
   }
-  if (plan.retry.unit_ranges && !plan.retry.unit_ranges->empty() &&
-      !state.generations.HasAppliedRequest(plan.retry.id))
-    BeginGeneration(PlanRetry(state, plan.retry).generation);
+  if (has_pending_retry) BeginGeneration(PlanRetry(state, plan.retry).generation);
+  // The log lacks the files that a failed attempt has used, so any change may concern it.
+  if (const RangeSet units = state.failed_units.Subtract(state.withdrawn_units);
+      IsStudy() && revisions_.accepts_master_changes() && !units.empty())
+    BeginGeneration(PlanDiscard(state, units));
   log.AppendJob(job);
   // It shows `metacomm limit` that units will be added.
   if (ensemble.plan_next_round && state.addition_position == 0)

@@ -13,6 +13,8 @@ enum class FailureKind : uint8_t { kNone, kLoss, kFailure };
 struct UnconfirmedFailure {
   FailureKind kind = FailureKind::kNone;
   bool is_single_attempt = false;  // It is the unit's first failure, and would fail the unit.
+  int32_t rank = 0;                // Of its UnitClass.
+  TimePoint time;
 };
 
 // The health of one rank, across its restarts. While the breaker is open, the worker runs only health checks,

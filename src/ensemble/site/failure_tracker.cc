@@ -18,7 +18,14 @@ constexpr uint32_t kMaxUncountedPreemptionCount = 40;
 
 using enum UnitState;
 
-void FailureTracker::RecordSuccess(Worker& worker) {
+void FailureTracker::RecordSuccess(Worker& worker, uint64_t unit_id, TimePoint now) {
+  if (state_.has_classes()) {
+    const int32_t rank = state_.classes().GetClass(unit_id).rank;
+    CountFailures(stages_.RecordSuccess(rank, worker.start_time, now));
+    std::erase_if(worker.breaker->unconfirmed_failures, [&](const auto& entry) {
+      return entry.second.rank != rank && stages_.HoldFailure(entry.first, entry.second, now);
+    });
+  }
   ResolveFailures(*worker.breaker, FailureKind::kFailure);
   worker.breaker->RecordSuccess();
   has_latest_execution_failed_ = false;
@@ -36,6 +43,11 @@ void FailureTracker::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
         now);
     return CountFailure(unit_id, FailureKind::kNone);
   }
+  const int32_t rank = state_.classes().GetClass(unit_id).rank;
+  // The worker has succeeded with another stage.
+  if (worker.is_running_canary && state_.canary() != unit_id && state_.has_classes() &&
+      !pool_.IsOpen(*worker.breaker) && worker.breaker->unconfirmed_failures.empty())
+    return stages_.RecordFailedCheck(rank, now);
   if (reason == ReturnReason::kHostFault && !recovery_deadline_) {
     recovery_deadline_ = now + timings_.silence_timeout;
     environment_.RequireConfirmation();
@@ -74,7 +86,8 @@ void FailureTracker::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   if (is_failure ? record.failure_count + 2 == std::max(max_attempts, 2U)
                  : record.loss_count + 2 == GetMaxLossCount(max_attempts) ||
                        (has_failed_before && record.loss_count + 1 == GetMaxLossCount(max_attempts))) {
-    breaker.unconfirmed_failures[unit_id] = {kind, is_failure && is_first_failure && max_attempts == 1};
+    breaker.unconfirmed_failures[unit_id] = {kind, is_failure && is_first_failure && max_attempts == 1, rank,
+                                             now};
     if (is_repeated && max_attempts == 1 && directive_.confirms_failures) DiscountSingleAttempts();
     return state_.SetState(units, kUnconfirmed);
   }
@@ -132,7 +145,11 @@ void FailureTracker::ReturnFailedUnit(uint64_t unit_id) {
 }
 
 void FailureTracker::ResolveFailures(CircuitBreaker& breaker, FailureKind max_kind) {
-  for (const auto& [unit_id, failure] : std::exchange(breaker.unconfirmed_failures, {})) {
+  CountFailures(std::exchange(breaker.unconfirmed_failures, {}), max_kind);
+}
+
+void FailureTracker::CountFailures(const StageHealth::Failures& failures, FailureKind max_kind) {
+  for (const auto& [unit_id, failure] : failures) {
     if (!state_.leases()[kUnconfirmed].Contains(unit_id)) continue;
     CountFailure(unit_id, std::min(failure.kind, max_kind));
     ReturnFailedUnit(unit_id);
@@ -196,6 +213,8 @@ void FailureTracker::MoveIfInterrupted(uint64_t unit_id, TimePoint now) {
 }
 
 void FailureTracker::ResolveOverdueFailures(TimePoint now) {
+  CountFailures(directive_.confirms_failures ? stages_.TakeDueFailures(load_.worker_count, now)
+                                             : stages_.TakeAllFailures());
   for (auto& [rank, breaker] : pool_.breakers()) {
     if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
     if (now > breaker.confirmation_deadline)

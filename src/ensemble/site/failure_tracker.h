@@ -2,6 +2,7 @@
 
 #include "ensemble/checkpoint/checkpoint_warnings.h"
 #include "ensemble/site/master_session.h"
+#include "ensemble/site/stage_health.h"
 
 namespace metacomm {
 
@@ -33,14 +34,16 @@ class FailureTracker {
         session_(session),
         environment_(environment) {}
 
-  // It confirms the worker's earlier failures.
-  void RecordSuccess(Worker& worker);
+  // It confirms the earlier failures of the worker, unless they are of another stage, and those of its stage.
+  void RecordSuccess(Worker& worker, uint64_t unit_id, TimePoint now);
   void RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason, const std::string& message,
                      TimePoint now);
   void RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now);
   void HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now);
   // Resolves the failures that no longer wait for a confirmation.
   void ResolveOverdueFailures(TimePoint now);
+  // The successes so far are of another description.
+  void ResetStageHealth() { CountFailures(stages_.TakeAllFailures(), FailureKind::kNone); }
   // Sets the state of a unit that has an attempt record.
   void ScheduleRetry(uint64_t unit_id);
 
@@ -48,6 +51,7 @@ class FailureTracker {
   bool IsRecovering(TimePoint now) const { return now < recovery_deadline_; }
   // As in SiteLoad.
   std::string GetWarning(TimePoint now) const;
+  StageHealth& stages() { return stages_; }
   bool has_checkpoints() const { return has_checkpoints_; }
   uint64_t retry_count() const { return retry_count_; }
 
@@ -56,7 +60,8 @@ class FailureTracker {
   void RecordFailedCheck(Worker& worker, ReturnReason reason, TimePoint now);
   void CountFailure(uint64_t unit_id, FailureKind kind);
   void ReturnFailedUnit(uint64_t unit_id);
-  // Counts each of the unconfirmed failures of `breaker` as at most `max_kind`.
+  // Both count each failure as at most `max_kind`.
+  void CountFailures(const StageHealth::Failures& failures, FailureKind max_kind = FailureKind::kFailure);
   void ResolveFailures(CircuitBreaker& breaker, FailureKind max_kind);
   void MoveIfInterrupted(uint64_t unit_id, TimePoint now);
 
@@ -69,6 +74,7 @@ class FailureTracker {
   MasterSession& session_;
   Environment& environment_;
 
+  StageHealth stages_{job_, timings_};
   std::optional<TimePoint> recovery_deadline_;
   bool has_latest_execution_failed_ = false;
   uint64_t retry_count_ = 0;

@@ -42,7 +42,7 @@ TEST_F(FailureTrackerTest, FailureThatLeavesOneAttemptCountsAfterTheWorkersNextS
   Fail(3);
   EXPECT_TRUE(HasState(3, UnitState::kUnconfirmed));
   EXPECT_EQ(state_.GetAttempts(3).failure_count, 1);
-  failures_.RecordSuccess(worker_);
+  failures_.RecordSuccess(worker_, 0, {});
   EXPECT_EQ(state_.GetAttempts(3).failure_count, 2);
   EXPECT_TRUE(HasState(3, UnitState::kReturning));
 }

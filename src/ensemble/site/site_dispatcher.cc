@@ -141,13 +141,15 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
     session_.totals().success_seconds += ToSeconds(progress.execution_time);
     if (progress.executed_count == 1 && report.unit_times.size() < kMaxUnitTimeCount)
       report.unit_times[progress.latest_unit] = progress.execution_time;
-    failures_.RecordSuccess(worker);
+    failures_.RecordSuccess(worker, progress.latest_unit, now);
     packer_.RecordSuccesses(worker, progress.executed_count, progress.execution_time);
     worker.is_running_canary = false;
     // A short canary answers sooner.
     if (state_.inputs().units().Contains(progress.latest_unit) &&
         (!state_.canary() || selector_.latest_unit_time() <= directive_.unit_time))
       state_.SetCanary(progress.latest_unit);
+    if (state_.has_classes() && state_.inputs().units().Contains(progress.latest_unit))
+      state_.SetStageCanary(state_.classes().GetClass(progress.latest_unit).rank, progress.latest_unit);
   }
   if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
@@ -183,19 +185,25 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   if (unit_return.reason == ReturnReason::kUnstarted ||
       !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
     // The message of an unstarted unit names a stored input that is unavailable. A canary's may be released.
-    if (worker.is_running_canary && !unit_return.message.empty()) state_.SetCanary(std::nullopt);
-    RequeueUnits(state_.SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
+    const bool lacks_input = unit_return.reason == ReturnReason::kUnstarted && !unit_return.message.empty();
+    if (worker.is_running_canary && !unit_return.message.empty()) state_.DropCanary(units.front());
+    const RangeSet unfinished_units = state_.SelectUnfinished(units);
+    RequeueUnits(unfinished_units, units == worker.urgent_units ? kReissued : kQueued);
+    if (lacks_input && !unfinished_units.empty()) {
+      state_.SetState(unfinished_units.Intersect(state_.GetWaitingUnits()), kCopy);
+      deferred_units_.emplace(now + context_.job.reissue_timeout, unfinished_units);
+    }
     if (worker.is_draining)
       state_.SetState(units.Intersect(worker.copied_units).Intersect(state_.GetWaitingUnits()), kCopy);
   } else if (unit_return.reason == ReturnReason::kPreemption) {
     failures_.RecordPreemption(worker, units.front(), now);
   } else if (unit_return.reason == ReturnReason::kOutOfMemory) {
     // The master knows the largest host.
-    if (worker.is_running_canary) state_.SetCanary(std::nullopt);
+    if (worker.is_running_canary) state_.DropCanary(units.front());
     state_.SetState(state_.SelectUnfinished(units), kReturning);
     session_.pending_report().exceeded_memory_sizes[units.front()] = unit_return.memory_size;
   } else if (unit_return.reason == ReturnReason::kRefusal) {
-    if (worker.is_running_canary) state_.SetCanary(std::nullopt);
+    if (worker.is_running_canary) state_.DropCanary(units.front());
     state_.SetState(state_.SelectUnfinished(units), kRefused);
     session_.pending_report().refusal_messages[units.front()] = unit_return.message;
   } else {
@@ -323,6 +331,14 @@ void SiteDispatcher::RequeueUnits(const RangeSet& units, UnitState state) {
   }
 }
 
+void SiteDispatcher::RequeueDeferredUnits(TimePoint now) {
+  while (!deferred_units_.empty() && deferred_units_.begin()->first <= now) {
+    RequeueUnits(deferred_units_.extract(deferred_units_.begin()).mapped().Intersect(state_.leases()[kCopy]),
+                 kQueued);
+    is_pass_due_ = true;
+  }
+}
+
 // This one rule repairs every lost message, worker record and spool.
 void SiteDispatcher::ReissueUnaccountedUnits(TimePoint now) {
   accounting_time_ = now;
@@ -384,6 +400,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   const uint64_t previous_generation = state_.ensemble().generation;
   const bool is_new_generation = state_.ensemble().hash != 0 && ensemble.generation != previous_generation;
   state_.SetEnsemble(std::move(ensemble));
+  if (is_new_generation) failures_.ResetStageHealth();
   for (auto& [id, worker] : pool_.workers()) {
     if (is_new_generation)
       worker.discarded_units.Insert(
@@ -567,7 +584,8 @@ void SiteDispatcher::AssignRetry(Worker& worker, uint64_t unit_id, TimePoint now
 void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
   const CircuitBreaker& breaker = *worker.breaker;
   const bool is_open = pool_.IsOpen(breaker);
-  if (!worker.IsIdle() || (!is_open && breaker.unconfirmed_failures.empty())) return;
+  if (!worker.IsIdle()) return;
+  if (!is_open && breaker.unconfirmed_failures.empty()) return AssignStageCheck(worker, now);
   if (now < std::max(resume_time_, breaker.next_check_time)) return;
   std::optional<RangeSet> units =
       is_open ? selector_.SelectHealthCheck(breaker, session_.IsMasterResponsive(now), now) : RangeSet();
@@ -583,10 +601,22 @@ void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
   if (!packer_.PlaceHealthCheck(worker, units->front(), now)) EndCanaryWithoutResult(worker);
 }
 
+void SiteDispatcher::AssignStageCheck(Worker& worker, TimePoint now) {
+  if (directive_.has_side_effects || now < resume_time_) return;
+  for (const int32_t rank : failures_.stages().ListUncheckedStages(now)) {
+    const auto canary = state_.stage_canaries().find(rank);
+    if (canary == state_.stage_canaries().end()) continue;
+    worker.is_running_canary = true;
+    --session_.totals().duplicate_count;
+    if (packer_.PlaceHealthCheck(worker, canary->second, now)) return failures_.stages().BeginCheck(rank);
+    EndCanaryWithoutResult(worker);
+  }
+}
+
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
   // A damaged spool file takes the inputs of waiting units with it.
   if (!units.Subtract(state_.inputs().units()).empty()) {
-    if (EndCanaryWithoutResult(worker)) state_.SetCanary(std::nullopt);
+    if (EndCanaryWithoutResult(worker)) state_.DropCanary(units.front());
     return state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
   }
   // An outage may have ended while the worker was idle.
@@ -739,6 +769,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   selector_.PruneDurations();
   repeated_units_ = repeated_units_.Intersect(state_.leases().units());
   failures_.ResolveOverdueFailures(now);
+  RequeueDeferredUnits(now);
   // A host that is killed at its time limit sends no notice.
   for (const ProcessId& id : pool_.ListExpiredWorkers(now)) HandleWorkerDeath(id, std::nullopt, now);
   if (state_.has_classes()) ServeWorkers(true, now);

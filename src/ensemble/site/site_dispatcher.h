@@ -71,6 +71,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   void ReissueUnits(const RangeSet& candidates, TimePoint now);
   // Those with an attempt record become retries instead of `state`.
   void RequeueUnits(const RangeSet& units, UnitState state);
+  void RequeueDeferredUnits(TimePoint now);
   void ReissueUnaccountedUnits(TimePoint now);
   void ReturnLongUnits();
 
@@ -81,6 +82,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   uint64_t StartUnits(Worker& worker, RangeSet units, UnitState source, TimePoint now) override;
   void AssignRetry(Worker& worker, uint64_t unit_id, TimePoint now);
   void AssignHealthCheck(Worker& worker, TimePoint now);
+  void AssignStageCheck(Worker& worker, TimePoint now);
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
   void ReleaseWorker(Worker& worker) override;
@@ -129,6 +131,8 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   RangeSet unsaved_units_;       // Assigned, but withdrawn or failed, so their files do not matter.
   // Queued again while a worker may have had them. Only their workers' deaths need a search of the pool.
   RangeSet repeated_units_;
+  // Until these times, units whose stored input was unavailable wait behind the queue, as copies do.
+  std::multimap<TimePoint, RangeSet> deferred_units_;
   TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
   TimePoint reissue_time_;     // Of the latest re-issue.
   uint64_t reissue_count_ = 0;

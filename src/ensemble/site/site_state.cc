@@ -19,8 +19,14 @@ void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   shared_size_ = 0;
   for (const auto& [digest, size] : ensemble_.shared_files) shared_size_ += size;
   canary_.reset();
+  stage_canaries_.clear();
   pending_mirror_.inputs.clear();
   SetState(GetWaitingUnits().Subtract(inputs_.units()), kReturning);
+}
+
+void SiteState::DropCanary(uint64_t unit_id) {
+  if (canary_ == unit_id) canary_.reset();
+  std::erase_if(stage_canaries_, [&](const auto& entry) { return entry.second == unit_id; });
 }
 
 void SiteState::SetSteering(SiteSteering steering) {
@@ -189,6 +195,7 @@ void SiteState::UpdateHeldUnits(RangeSet units) {
 void SiteState::Prune() {
   RangeSet live_units = leases_.units();
   if (canary_) live_units.Insert(*canary_);
+  for (const auto& [rank, unit_id] : stage_canaries_) live_units.Insert(unit_id);
   inputs_.Prune(live_units);
   classes_.Erase(classes_.units().Subtract(live_units));
   std::erase_if(attempts_, [&](const auto& entry) { return !leases_.units().Contains(entry.first); });

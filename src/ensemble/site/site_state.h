@@ -41,6 +41,10 @@ class SiteState {
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
   void SetCanary(std::optional<uint64_t> unit_id) { canary_ = unit_id; }
+  // Likewise, for the units of one UnitClass::rank.
+  void SetStageCanary(int32_t rank, uint64_t unit_id) { stage_canaries_[rank] = unit_id; }
+  // The unit can no longer run.
+  void DropCanary(uint64_t unit_id);
   void SetSteering(SiteSteering steering);
   // Continues the mirrored counter if there is one.
   void StartDeathCounter(Incarnation id) { deaths_.id = deaths_.id != 0 ? deaths_.id : id; }
@@ -98,6 +102,7 @@ class SiteState {
   const DeathCounter& deaths() const { return deaths_; }
   // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
   std::optional<uint64_t> canary() const { return canary_; }
+  const std::map<int32_t, uint64_t>& stage_canaries() const { return stage_canaries_; }
 
  private:
   struct Backlog {
@@ -120,6 +125,7 @@ class SiteState {
   uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;
   std::optional<uint64_t> canary_;
+  std::map<int32_t, uint64_t> stage_canaries_;
   std::optional<SiteSteering> steering_;
   DeathCounter deaths_;
   std::deque<ProcessId> ended_workers_;  // The latest ones.

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
 
-#include "base/checksum.h"
 #include "ensemble/protocol/resource_values.h"
 #include "study/definition/name_resolver.h"
 #include "table/input/text_template.h"
@@ -307,6 +305,7 @@ class StageParser {
     for (const PlaceholderText& text : texts_) check_text(text, true);
     for (const PlaceholderText& text : resource_texts_) check_text(text, false);
     stage_.used_columns.assign(used_columns.begin(), used_columns.end());
+    std::ranges::sort(stage_.used_columns, {}, [&](uint32_t column) { return columns.names()[column]; });
     stage_.references.insert(stage_.references.begin(), column_references.begin(), column_references.end());
   }
 
@@ -406,39 +405,6 @@ void ParseStage(const ConfigTable& keys, const std::string& default_table_path,
                 const std::vector<std::string>& stage_names, const StudyFileOptions& options,
                 StudyDefinition& study) {
   StageParser(keys, stage_names, options, study).ParseStage(default_table_path);
-}
-
-uint64_t ComputeStageChecksum(const StageDefinition& stage, const std::set<std::string>& definition_digests) {
-  const MemberDefinition& definition = stage.job.definition;
-  ByteWriter writer;
-  const auto write = [&](const auto&... values) { (WriteValue(writer, values), ...); };
-  write(definition.command, definition.outputs, definition.discards_standard_output, definition.output_abis,
-        definition.member_inputs, definition.check_command, definition.requires_finite_values,
-        stage.rounds_to_field);
-  for (const uint32_t column : stage.used_columns) write(column, definition.column_names[column]);
-  for (const StageReference& reference : stage.references) {
-    if (!reference.targets.empty()) write(reference.name, reference.targets);
-  }
-  for (const InputFile& file : definition.templates) write(file.target, file.sha256);
-  const auto write_file = [&](const InputFile& file) {
-    // These change with each edit of the study, or by themselves. They count once a member has read them.
-    if (!definition_digests.contains(file.sha256) && file.target.find("__pycache__/") == std::string::npos)
-      write(file.target, file.sha256);
-  };
-  std::ranges::for_each(definition.shared_inputs, write_file);
-  write(DescribeCommandCode(definition.command_files, definition.command, false));
-  std::set<std::filesystem::path> words;
-  for (const std::string& word : definition.command) {
-    const auto replacement = definition.command_files.replaced_words.find(word);
-    words.insert(std::filesystem::path(replacement != definition.command_files.replaced_words.end()
-                                           ? replacement->second
-                                           : word)
-                     .lexically_normal());
-  }
-  for (const InputFile& file : definition.command_files.staged) {
-    if (words.contains(file.target)) write_file(file);
-  }
-  return ComputeChecksum(writer.bytes());
 }
 
 }  // namespace metacomm

@@ -16,8 +16,4 @@ void ParseStage(const ConfigTable& keys, const std::string& default_table_path,
                 const std::vector<std::string>& stage_names, const StudyFileOptions& options,
                 StudyDefinition& study);
 
-// Returns StageDefinition::checksum. Call it when all stages are parsed. It omits the shared inputs with
-// `definition_digests`, which are the study file and its tables in a shared directory.
-uint64_t ComputeStageChecksum(const StageDefinition& stage, const std::set<std::string>& definition_digests);
-
 }  // namespace metacomm

@@ -168,6 +168,16 @@ std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,
   return differences;
 }
 
+std::vector<uint64_t> ListStageChecksums(const std::string& attributes) {
+  if (!AreStudyAttributes(attributes)) return {};
+  const Json stages = Json::parse(attributes).at("stages");
+  std::vector<uint64_t> checksums;
+  checksums.reserve(stages.size());
+  for (const Json& stage : stages)
+    checksums.push_back(std::stoull(stage.at("keys").get<std::string>(), nullptr, 16));
+  return checksums;
+}
+
 std::optional<uint32_t> FindExtendedStage(const StudyDefinition& study,
                                           const std::string& stored_attributes) {
   const Json stages = Json::parse(stored_attributes).at("stages");

@@ -21,6 +21,9 @@ std::string FormatStudyAttributes(const StudyDefinition& study);
 std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,
                                                 const std::string& stored_attributes);
 
+// Returns each stage's StageDefinition::checksum, or none if the attributes are not a study's.
+std::vector<uint64_t> ListStageChecksums(const std::string& attributes);
+
 // Returns the first stage that has more rows than `stored_attributes` describe.
 std::optional<uint32_t> FindExtendedStage(const StudyDefinition& study, const std::string& stored_attributes);
 

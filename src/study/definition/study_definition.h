@@ -110,10 +110,11 @@ struct StageDefinition {
   std::vector<StudyCondition> conditions;  // `where`
   std::optional<StageSelection> selection;
   std::map<uint32_t, std::string> join_columns;  // By the index of the upstream stage.
-  std::vector<uint32_t> used_columns;  // Of job.members, in ascending order: those that the members get.
+  // Of job.members: those that the members get, in the order in which they are hashed.
+  std::vector<uint32_t> used_columns;
   std::vector<uint64_t>
       row_file_checksums;  // With group_by: of the files that each row's cells name, or none.
-  // Of everything in the stage's keys and input files that determines results, apart from rows.
+  // Of everything in the stage's keys and input files that determines results; see stage_identity.h.
   uint64_t checksum = 0;
 
   // Derived by IndexStudy.

@@ -7,9 +7,9 @@
 #include <filesystem>
 
 #include "study/definition/name_resolver.h"
+#include "study/definition/stage_identity.h"
 #include "study/definition/stage_parser.h"
 #include "summary/summary_keys.h"
-#include "table/input/sha256_digest.h"
 #include "table/input/text.h"
 #include "table/member/input_options.h"
 
@@ -151,10 +151,8 @@ StudyDefinition ReadStudyFile(const std::string& path, const StudyFileOptions& o
     ParseStage(stage, keys.GetString("table"), stage_names, options, study);
   for (const ConfigTable& summary : summaries)
     study.summaries.push_back(ParseSummary(summary, study, stage_names));
-  std::set<std::string> definition_digests = {Sha256Digest(AsBytes(contents)).FormatDigest()};
-  for (const StageDefinition& stage : study.stages) definition_digests.insert(stage.job.table_sha256);
-  for (StageDefinition& stage : study.stages)
-    stage.checksum = ComputeStageChecksum(stage, definition_digests);
+  for (uint32_t index = 0; index < study.stages.size(); ++index)
+    study.stages[index].checksum = ComputeStageChecksum(study, index);
   return study;
 }
 

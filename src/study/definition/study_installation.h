@@ -9,12 +9,13 @@ namespace metacomm {
 struct StudyResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;
+  std::vector<std::string> site_names;
 };
 
 // Stores `study` for the master, and destroys nothing. `fingerprint` is that of its master. Throws
 // kInvalidArgument if the log in `output_directory` differs in a way that `options` do not allow.
-void InstallStudy(const StudyDefinition& study, const Fingerprint& fingerprint,
-                  const std::string& output_directory, const StudyResumeOptions& options);
+void InstallStudy(StudyDefinition study, const Fingerprint& fingerprint, const std::string& output_directory,
+                  const StudyResumeOptions& options);
 
 // Throws kInvalidArgument if a table of `study` has more rows than `stored_attributes` describe.
 void RefuseAppendedStageRows(const StudyDefinition& study, const std::string& stored_attributes,

@@ -30,7 +30,8 @@ Verdict ConvertToVerdict(MemberState state) {
 
 }  // namespace
 
-MemberTracker::MemberTracker(const StudyGraph& graph) : graph_(graph), stages_(graph.stage_count()) {
+MemberTracker::MemberTracker(const StudyGraph& graph, std::function<bool(MemberId)> has_rewritten_files)
+    : graph_(graph), has_rewritten_files_(std::move(has_rewritten_files)), stages_(graph.stage_count()) {
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) InitializeStage(stage_index);
 }
 
@@ -258,7 +259,8 @@ uint64_t MemberTracker::HashInputs(MemberId member, bool includes_resources) con
 // Release 0.5.0 has also hashed the fields that only resources have.
 bool MemberTracker::HasCurrentInputs(MemberId member) const {
   const uint64_t hash = GetMember(member).input_hash;
-  return hash == HashInputs(member, false) || hash == HashInputs(member, true);
+  return (hash == HashInputs(member, false) || hash == HashInputs(member, true)) &&
+         !has_rewritten_files_(member);
 }
 
 void MemberTracker::UpdateRows(uint32_t stage_index, Changes& changes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 
 #include "study/planner/row_selector.h"
@@ -45,8 +46,9 @@ class MemberTracker {
     std::vector<std::pair<MemberId, uint32_t>> obsolete_units;  // The members no longer have them.
   };
 
-  // `graph` must outlive this object.
-  explicit MemberTracker(const StudyGraph& graph);
+  // `graph` must outlive this object. `has_rewritten_files` says whether a member's unit is outdated although
+  // its hash matches.
+  MemberTracker(const StudyGraph& graph, std::function<bool(MemberId)> has_rewritten_files);
   MemberTracker(const MemberTracker&) = delete;
   MemberTracker& operator=(const MemberTracker&) = delete;
 
@@ -125,6 +127,7 @@ class MemberTracker {
   void UpdateMember(MemberId id, Changes& changes);
 
   const StudyGraph& graph_;
+  const std::function<bool(MemberId)> has_rewritten_files_;
   std::vector<Stage> stages_;
 };
 

@@ -16,6 +16,7 @@ StudyLogReader::StudyLogReader(LogDirectory directory, StudyPlanner& planner, si
 
 void StudyLogReader::ReplayLog(const LogState& state) {
   type_descriptions_ = state.types;
+  planner_.SetFinalResults(state.final_results);
   index_.emplace(directory_, planner_.graph().study(), state, index_block_size_);
   uint64_t scan_position = 0, indexed_position = 0;
   while (const std::optional<PlannerIndexBlock> block = index_->ReadBlock(state.end_position)) {
@@ -31,7 +32,6 @@ void StudyLogReader::ReplayLog(const LogState& state) {
     HandleEntry(*entry);
   }
   planner_.FinishReplay(logged_unit_count_ = state.job ? state.job->unit_count : 0);
-  planner_.SetFinalResults(state.final_results);
   planner_.DiscardUnits(discarded_units_);
 }
 

@@ -198,6 +198,21 @@ void StudyPlanner::ApplyFinalityRecord(const FinalityRecord& record) {
 
 // ---- States and holds. ----
 
+bool StudyPlanner::HasRewrittenFiles(MemberId member) const {
+  const uint32_t unit_id = members_.GetMember(member).unit_id;
+  bool has_later_source = false;
+  for (const uint32_t stage_index : graph_.GetNode(member.stage_index).upstream_stages) {
+    if (!side_effect_stages_.contains(stage_index)) continue;
+    graph_.ForEachRow(member, [&](StageRowId row) {
+      const MemberTracker::Member& source = members_.GetMember(graph_.GetSource(row, stage_index));
+      has_later_source |= members_.GetRowVerdict(row) == Verdict::kPass &&
+                          source.state == MemberState::kCommitted && source.unit_id > unit_id;
+    });
+  }
+  // A final result has outlasted that source before its side effects were known.
+  return has_later_source && final_results_.commands && !final_results_.final_units.Contains(unit_id);
+}
+
 void StudyPlanner::UpdateHold(StageRowId row) {
   const MemberId member = graph_.GetMember(row);
   using enum StoredDataTracker::Hold;

@@ -54,7 +54,7 @@ class StudyPlanner {
   void DiscardUnits(const RangeSet& units);
   // Those of them that were in use, since the previous call.
   RangeSet TakeDiscardedUnits() { return std::exchange(discarded_units_, {}); }
-  // The first gives the log's state at the end of the replay.
+  // The first precedes the replay, and gives the log's state at its end.
   void SetFinalResults(FinalResults results) { final_results_ = std::move(results); }
   void ApplyFinalityRecord(const FinalityRecord& record);
 
@@ -152,6 +152,8 @@ class StudyPlanner {
   void WithdrawUnit(MemberId member, uint32_t unit_id);
   void EraseOpenUnit(MemberId member, uint32_t unit_id);
   void RemoveUnit(uint64_t unit_id);
+  // Whether a source with side effects has run since the member's unit, which may have read its files.
+  bool HasRewrittenFiles(MemberId member) const;
   void HandleMemberChange(MemberId member);
   void UpdateHold(StageRowId row);
   void UpdateHolds(MemberId member);
@@ -215,7 +217,7 @@ class StudyPlanner {
   const PlannerOptions options_;
   std::vector<PlannerSite> sites_;
   RangeSet stranded_units_;
-  MemberTracker members_{graph_};
+  MemberTracker members_{graph_, [this](MemberId member) { return HasRewrittenFiles(member); }};
   StoredDataTracker data_{graph_};
   SummaryTracker summaries_{graph_, members_, data_, sites_, options_.fold_limits};
   MemberForecaster forecaster_{graph_, members_, [this](MemberId member) { return CountSlots(member); }};

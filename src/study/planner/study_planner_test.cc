@@ -308,6 +308,7 @@ class StudySimulation {
     planner_.emplace(*graph_, PlannerOptions{.fold_limits = {.batch_member_count = 4, .partial_count = 4},
                                              .max_added_count = 1 + random_.PickBelow(40)});
     planner_->SetSideEffectStages(options_.side_effect_stages);
+    planner_->SetFinalResults(final_results_);
     for (const LoggedEvent& event : log_) {
       if (const auto* addition = std::get_if<LoggedAddition>(&event)) {
         planner_->AddLoggedUnits(addition->first_unit_id, Deserialize<StudyRecord>(addition->record),
@@ -317,7 +318,6 @@ class StudySimulation {
       }
     }
     planner_->FinishReplay(units_.size());
-    planner_->SetFinalResults(final_results_);
     planner_->DiscardUnits(discarded_units_);
   }
 
@@ -415,6 +415,7 @@ class StudySimulation {
           if (options_.side_effect_stages.contains(stage_index)) {
             ASSERT_EQ(actual.unit_id, last_writers_.at({stage_index, index}));
           }
+          ASSERT_FALSE(HasLaterWriter({stage_index, index}, actual.unit_id));
           const Execution& execution = executions_.at(actual.unit_id);
           ASSERT_EQ(execution.inputs, DescribeInputs(study_.stages[stage_index], rows, find_execution));
           expected = execution.has_failed ? ModelMember{MemberState::kFailed}
@@ -460,7 +461,7 @@ class StudySimulation {
   };
   struct SavedResult {
     std::array<uint64_t, kFieldCount> digests{};
-    uint64_t input_hash = 0, job_checksum = 0;
+    uint64_t input_hash = 0, job_checksum = 0, unit_id = 0;
   };
   using LoggedEvent = std::variant<LoggedAddition, uint64_t>;  // Or the outcome of a unit.
   using BlobKey = std::pair<uint64_t, uint32_t>;               // The unit and the field.
@@ -602,6 +603,20 @@ class StudySimulation {
     return digests;
   }
 
+  // Whether a source of the member, which has side effects, has a later result than the unit.
+  bool HasLaterWriter(MemberId member, uint64_t unit_id) const {
+    bool has_later_writer = false;
+    for (const uint32_t stage_index : graph_->GetNode(member.stage_index).upstream_stages) {
+      if (!options_.side_effect_stages.contains(stage_index)) continue;
+      for (const uint32_t row : planner_->members().ListPassingRows(member)) {
+        const MemberTracker::Member& source =
+            planner_->members().GetMember(graph_->GetSource({member.stage_index, row}, stage_index));
+        has_later_writer |= source.state == MemberState::kCommitted && source.unit_id > unit_id;
+      }
+    }
+    return has_later_writer;
+  }
+
   // Only a retry or an accepted change replaces a saved result. Another command may change a row's inputs or
   // its selection.
   void CheckSavedResult(MemberId id, bool is_provisional) {
@@ -612,13 +627,14 @@ class StudySimulation {
       if (member.state != kCommitted || is_provisional) return;
       ASSERT_TRUE(final_results_.final_units.Contains(member.unit_id));
       saved_digests_[id] = {ListVisibleDigests(id.stage_index, member.unit_id), member.input_hash,
-                            commands_.job_checksum};
+                            commands_.job_checksum, member.unit_id};
       return;
     }
     const SavedResult& saved = earlier->second;
     if (saved.job_checksum != commands_.job_checksum) {
-      if (member.state == kSkipped || (member.state != kWaiting && member.state != kBlocked &&
-                                       planner_->members().ComputeInputHash(id) != saved.input_hash)) {
+      if (member.state == kSkipped || HasLaterWriter(id, saved.unit_id) ||
+          (member.state != kWaiting && member.state != kBlocked &&
+           planner_->members().ComputeInputHash(id) != saved.input_hash)) {
         saved_digests_.erase(earlier);
         return;
       }

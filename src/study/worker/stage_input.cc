@@ -77,10 +77,11 @@ StageInput StageInputBuilder::BuildInput(uint32_t stage_index, uint64_t unit_ind
   const Bytes packed = sources_[stage_index]->PackInputWithRetries(unit_index);
   LinkedMemberInput member_input = UnpackMemberInput(definition, packed);
   // An edit of another cell leaves the input as it is.
+  std::vector<bool> is_used(stage.job.members.column_names().size());
+  for (const uint32_t column : stage.used_columns) is_used[column] = true;
   std::string row;
   for (uint32_t column = 0; column < stage.job.members.column_names().size(); ++column) {
-    if (std::ranges::binary_search(stage.used_columns, column))
-      row += stage.job.members.GetCell(unit_index, column);
+    if (is_used[column]) row += stage.job.members.GetCell(unit_index, column);
     row += '\0';
   }
   row.erase(row.find_last_not_of('\0') + 1);

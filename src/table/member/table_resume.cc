@@ -121,17 +121,19 @@ std::optional<RangeSet> FindRowsWithChangedInputs(const TableJob& job, const Tab
   return rows;
 }
 
-// Returns the saved rows whose --input files differ from those that a master has compared with its log.
-RangeSet FindRowsWithEditedInputs(const TableJob& job, const TableJob& previous, const LogState& state) {
-  RangeSet rows;
+// Returns the rows whose --input files differ from those that a master has compared with its log, or nullopt
+// if only the master's audit can tell.
+std::optional<RangeSet> FindRowsWithEditedInputs(const TableJob& job, const TableJob& previous,
+                                                 const LogState& state) {
   if (job.has_time_stamps || previous.has_time_stamps ||
       job.keeps_input_links != previous.keeps_input_links || !HaveSameInputOptions(job, previous) ||
       state.inputs.verified_version != ComputeInputVersion(previous))
-    return rows;
+    return std::nullopt;
+  RangeSet rows;
   for (uint64_t row = 0; row < std::min(job.input_stamps.size(), previous.input_stamps.size()); ++row) {
     if (job.input_stamps[row] != previous.input_stamps[row]) rows.Insert(row);
   }
-  return rows.Intersect(state.saved_units);
+  return rows;
 }
 
 void ApplyAddedChecks(const ResultChecks& checks, const TableResumeOptions& options, TableUpdate& update) {
@@ -168,13 +170,19 @@ TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const L
   if (!options.accepts_changes) rows = rows.Intersect(state.saved_units);
   if (!rows.empty())
     differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
-  // The master logs appended rows before it compares the inputs.
-  if (previous != nullptr && row_count < job.members.row_count() && !options.accepts_changes) {
-    if (const RangeSet edited_rows = FindRowsWithEditedInputs(job, *previous, state); !edited_rows.empty())
-      differences.push_back("inputs (among units " + FormatUnitIds(edited_rows) + ")");
-    if (HasOtherSiteReadTable(job, *previous, output_directory))
-      differences.push_back("file " + job.table_path + ", which its members read");
+  // The master's audit compares whole leases, and only those that it has hashed since the last such edit.
+  const std::optional<RangeSet> edited_rows = previous != nullptr && !job.definition.member_inputs.empty()
+                                                  ? FindRowsWithEditedInputs(job, *previous, state)
+                                                  : std::nullopt;
+  if (edited_rows && !options.accepts_changes) {
+    const RangeSet saved_rows = edited_rows->Intersect(state.saved_units);
+    if (!saved_rows.empty()) differences.push_back("inputs (among units " + FormatUnitIds(saved_rows) + ")");
+    rows.Insert(saved_rows);
   }
+  // The master logs appended rows before it compares the inputs.
+  if (previous != nullptr && row_count < job.members.row_count() && !options.accepts_changes &&
+      HasOtherSiteReadTable(job, *previous, output_directory))
+    differences.push_back("file " + job.table_path + ", which its members read");
   TableUpdate update;
   bool recomputes_all = false;
   if (previous != nullptr && !job.definition.member_inputs.empty() && !HaveSameInputOptions(job, *previous)) {
@@ -195,6 +203,10 @@ TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const L
   if (!row_checksum.empty() && !options.recomputes) {
     rows.Insert(FindChangedRows(job, previous, state.job->attributes));
     update.replaced_row_checksum = row_checksum;
+  }
+  if (edited_rows && options.accepts_changes && !options.recomputes) {
+    rows.Insert(edited_rows->Intersect({0, row_count}));
+    update.forgets_inputs = !rows.empty();
   }
   if (!rows.empty() && !options.recomputes)
     fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
