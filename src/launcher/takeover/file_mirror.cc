@@ -55,6 +55,12 @@ std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork
   return std::pair(part.name, std::exchange(peer.partial_file, {}));
 }
 
+FileMirror::FileMirror(EventLoop& loop, Path directory, bool is_origin)
+    : loop_(loop), directory_(std::move(directory)), is_origin_(is_origin) {
+  // See PrepareHolderDirectory.
+  if (!is_origin) received_command_ = ReadFileIfExists(directory_ / kMasterCommandFile).value_or("");
+}
+
 void FileMirror::StartScan(bool is_master) {
   if (std::exchange(is_scanning_, true)) return;
   thread_.Submit([this, is_master] {

@@ -16,8 +16,7 @@ std::optional<std::pair<std::string, std::string>> ReceiveFilePart(HolderNetwork
 // A slow file system delays only the mirror's own thread.
 class FileMirror {
  public:
-  FileMirror(EventLoop& loop, Path directory, bool is_origin)
-      : loop_(loop), directory_(std::move(directory)), is_origin_(is_origin) {}
+  FileMirror(EventLoop& loop, Path directory, bool is_origin);
 
   // Starts to read the files that have changed, unless that is in progress.
   void StartScan(bool is_master);

@@ -112,16 +112,19 @@ void WriteHolderState(const Path& holder_directory, const HolderState& state) {
 }
 
 Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, const Path& job_directory,
-                            const Path& log_directory, const RunFile& run_file) {
+                            const Path& log_directory, const RunFile& run_file, uint64_t kept_session) {
   const Path directory =
       ClaimDataDirectory(agent_directory / kHoldersDirectory / std::to_string(index - 1), run_file);
   fs::create_directories(directory / kLogsDirectory);
   CreatePrivateDirectory(directory / kRunDirectory);
   ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
   ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
-  for (const char* name : {kMasterCommandFile, kRunStatusFile, kRetiredHolderFile})
-    fs::remove(directory / name);
-  RemoveMasterInputs(directory);
+  fs::remove(directory / kRetiredHolderFile);
+  const HolderState state = ReadHolderState(directory);
+  if (kept_session == 0 || state.session != kept_session || !state.has_seen_master || state.outcome) {
+    for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+    RemoveMasterInputs(directory);
+  }
   ReplaceFile(directory / kTakeoverFile, FormatJson(TakeoverStatus()), {.is_durable = false});
   RemoveCancellations(directory);
   ImportReplicaControlFile(directory);
