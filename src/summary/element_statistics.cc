@@ -53,15 +53,20 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
   folded_definition.probabilities = folded_definition.return_periods = {};
   FoldAccumulator accumulator(folded_definition, {resources.thread_count}, resources.temporary_directory);
   const FoldMember prototype{.is_single_precision = sizeof(Real) == 4, .precision = source.precision};
+  const auto describe_member = [&](uint64_t member_index) {
+    FoldMember member = prototype;
+    member.is_single_precision |= source.has_floats && source.has_floats(member_index);
+    return member;
+  };
   auto buffer = AllocateLargeBuffer(block_capacity * element_count * sizeof(Real));
   Real* const rows = reinterpret_cast<Real*>(buffer.get());
   if (source.member_count == 0) accumulator.Finish({}, maps);
   for (uint64_t first = 0; first < source.member_count; first += block_capacity) {
     std::vector<uint64_t> lengths(std::min(block_capacity, source.member_count - first));
     ReadMemberBlock(source, resources, first, rows, lengths);
-    FoldInputs block{std::vector(lengths.size(), prototype)};
+    FoldInputs block;
     for (size_t row = 0; row < lengths.size(); ++row) {
-      block.members[row].arrays = {ViewRow(rows + row * element_count, lengths[row])};
+      block.members.emplace_back(describe_member(first + row)).arrays = {ViewRow(rows + row * element_count, lengths[row])};
       if (definition.IsWeighted()) block.members[row].weight = source.weights[first + row];
     }
     if (first + lengths.size() < source.member_count) {
@@ -71,9 +76,9 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
     }
     if (!order_statistics) continue;
     if (definition.missing_as.kind == MissingAs::Kind::kReplace) {
-      const auto replacement =
-          static_cast<Real>(prototype.RoundLikeValues(definition.missing_as.replacement));
       RunInParallel(lengths.size(), resources.thread_count, [&](uint64_t row) {
+        const auto replacement =
+            static_cast<Real>(describe_member(first + row).RoundLikeValues(definition.missing_as.replacement));
         for (Real& value : std::span(rows + row * element_count, element_count))
           value = std::isnan(value) ? replacement : value;
       });

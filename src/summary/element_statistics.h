@@ -18,6 +18,8 @@ struct MemberSource {
       read_members;
   std::span<const double> weights;  // One for each member, if the definition has weights.
   double precision = 0;             // Of the field.
+  // Optional. Whether a member's values were floats before they were read as doubles.
+  std::function<bool(uint64_t member_index)> has_floats;
 };
 
 // Real is float or double. Throws RefusedElement.

@@ -33,6 +33,7 @@ std::string DescribeGrid(const FieldGrid& grid, const TypePtr& type) {
   return fmt::format("{} and {}", description, DescribeElements(variable));
 }
 
+// `left` is to stand for both, so it must have each coordinate of `right`.
 void CheckAlignment(const FieldGrid& left, const FieldGrid& right) {
   const TypePtr left_type = ParseType(left.type_description), right_type = ParseType(right.type_description);
   const auto refuse = [&](const std::string& difference) {
@@ -43,13 +44,14 @@ void CheckAlignment(const FieldGrid& left, const FieldGrid& right) {
   if (left_text != right_text)
     refuse(fmt::format("unit {} has {}, but unit {} has {}", left.unit_id, left_text, right.unit_id,
                        right_text));
-  const std::map<std::string, Bytes> right_coordinates = EncodeCoordinates(*right_type, right.coordinates);
-  for (const auto& [name, values] : EncodeCoordinates(*left_type, left.coordinates)) {
-    const auto other = right_coordinates.find(name);
-    if (other == right_coordinates.end()) continue;
+  const std::map<std::string, Bytes> left_coordinates = EncodeCoordinates(*left_type, left.coordinates);
+  for (const auto& [name, values] : EncodeCoordinates(*right_type, right.coordinates)) {
+    const auto other = left_coordinates.find(name);
+    if (other == left_coordinates.end())
+      refuse(fmt::format("unit {} lacks the coordinate {} of unit {}", left.unit_id, name, right.unit_id));
     const auto [own_end, other_end] = std::ranges::mismatch(values, other->second);
     if (own_end != values.end() && other_end != other->second.end())
-      refuse(fmt::format("units {} and {} differ in the coordinate {}", left.unit_id, right.unit_id, name));
+      refuse(fmt::format("units {} and {} differ in the coordinate {}", std::min(left.unit_id, right.unit_id), std::max(left.unit_id, right.unit_id), name));
   }
 }
 
@@ -96,12 +98,17 @@ GridArray OpenGridArray(uint64_t unit_id, const TypePtr& type, const ByteSource&
 }
 
 void MergeGrids(FieldGrid grid, std::optional<FieldGrid>& longest) {
-  if (longest && !(std::ranges::equal(grid.type_description.view(), longest->type_description.view()) &&
-                   std::ranges::equal(grid.coordinates.view(), longest->coordinates.view())))
-    CheckAlignment(*longest, grid);
-  if (!longest ||
-      std::pair(grid.CountElements(), longest->unit_id) > std::pair(longest->CountElements(), grid.unit_id))
+  if (!longest) {
     longest = std::move(grid);
+    return;
+  }
+  const auto get_rank = [](const FieldGrid& entry) {
+    return std::tuple(entry.CountElements(), !entry.coordinates.empty(), ~entry.unit_id);
+  };
+  if (get_rank(grid) > get_rank(*longest)) std::swap(grid, *longest);
+  if (!std::ranges::equal(grid.type_description.view(), longest->type_description.view()) ||
+      !std::ranges::equal(grid.coordinates.view(), longest->coordinates.view()))
+    CheckAlignment(*longest, grid);
 }
 
 }  // namespace metacomm

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <ranges>
 
 #include "export/netcdf/netcdf_variable.h"
 #include "export/netcdf/result_survey.h"
@@ -19,7 +20,7 @@ constexpr uint64_t kOutcomeOverhead = 512;
 
 // Stores the values of `units` in rows of `element_count`, with NaN for those that are missing or that a
 // shorter array lacks. Returns the members' own numbers of elements.
-template <typename Real>
+template <typename Real, bool kIsExact = true>
 std::vector<uint64_t> ReadRows(const RunResults& results, const ResultReader& shared_reader,
                                const NetcdfVariable& variable, const RangeSet& units, uint64_t element_count,
                                Real* output) {
@@ -40,8 +41,9 @@ std::vector<uint64_t> ReadRows(const RunResults& results, const ResultReader& sh
       const Number* values = reinterpret_cast<const Number*>(slab.numbers.data()) + row * row_size;
       const size_t count = lengths.emplace_back(CountElements(rows, row, variable));
       std::transform(values, values + count, output, [=](Number value) {
-        return has_fill_value && value == fill_value ? std::numeric_limits<Real>::quiet_NaN()
-                                                     : static_cast<Real>(value);
+        if (has_fill_value && value == fill_value) return std::numeric_limits<Real>::quiet_NaN();
+        if constexpr (kIsExact && std::is_integral_v<Number> && sizeof(Number) == 8) RequireExactDouble(value);
+        return static_cast<Real>(value);
       });
       std::fill(output + count, output + element_count, std::numeric_limits<Real>::quiet_NaN());
     }
@@ -73,9 +75,22 @@ const ResultVariable& GetSourceVariable(RunResults& results, const RangeSet& sav
   return layout.variables()[variable_index];
 }
 
+// Returns those of `units` whose values are floats, although those of others are wider.
+RangeSet ListWidenedFloatUnits(RunResults& results, const RangeSet& units, size_t variable_index) {
+  RangeSet float_units;
+  const auto is_float = [&](const ResultLayout& layout) {
+    return layout.variables()[variable_index].format.encoding == Encoding::kBinary32;
+  };
+  if (std::ranges::none_of(results.layouts() | std::views::values, is_float)) return float_units;
+  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    if (is_float(results.GetLayout(result.type_id))) float_units.Insert(unit_id);
+  });
+  return float_units;
+}
+
 template <typename Real>
 SummaryMaps ComputeMaps(RunResults& results, const NetcdfVariable& variable, const SummaryMembers& members,
-                        uint64_t element_count, double precision, const SummaryOptions& options) {
+                        uint64_t element_count, double precision, const RangeSet& float_units, const SummaryOptions& options) {
   const LogState& state = results.state();
   const uint64_t mean_size = state.saved_size / std::max<uint64_t>(state.saved_units.size(), 1);
   const uint64_t result_size = std::max(mean_size, element_count * sizeof(Real));
@@ -97,9 +112,14 @@ SummaryMaps ComputeMaps(RunResults& results, const NetcdfVariable& variable, con
     if (!units.empty())
       std::ranges::copy(ReadRows(results, reader, variable, units, element_count, rows), lengths);
   };
+  const auto has_floats = [&](uint64_t member_index) {
+    const std::span<const uint64_t> unit_ids = members.GetUnits(member_index);
+    return !unit_ids.empty() &&
+           std::ranges::all_of(unit_ids, [&](uint64_t unit_id) { return float_units.Contains(unit_id); });
+  };
   return ComputeElementStatistics<Real>(
       {members.size(), element_count, kCopiesPerResult * result_size + kOutcomeOverhead, read_members,
-       members.weights(), precision},
+       members.weights(), precision, has_floats},
       options.definition, options.resources);
 }
 
@@ -125,7 +145,7 @@ std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units,
   std::vector<double> values;
   // A result may be large, whatever the field.
   units.ForEach([&](uint64_t unit_id) {
-    ReadRows(results, results.reader(), variable, RangeSet::Of(unit_id), 1, &values.emplace_back());
+    ReadRows<double, false>(results, results.reader(), variable, RangeSet::Of(unit_id), 1, &values.emplace_back());
   });
   return values;
 }
@@ -184,9 +204,11 @@ FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size
   const ResultVariable& source = GetSourceVariable(results, units.saved, variable_index);
   const NetcdfVariable variable = DescribeNumericVariable(results, variable_index);
   const auto compute_maps = variable.type == NC_FLOAT ? ComputeMaps<float> : ComputeMaps<double>;
+  const RangeSet float_units =
+      variable.type == NC_FLOAT ? RangeSet() : ListWidenedFloatUnits(results, units.saved, variable_index);
   try {
     summary.maps =
-        compute_maps(results, variable, members, summary.CountElements(), source.precision, options);
+        compute_maps(results, variable, members, summary.CountElements(), source.precision, float_units, options);
   } catch (const RefusedElement& element) {
     RefuseMissingElement(source.name, summary.shape, element.index);
   }

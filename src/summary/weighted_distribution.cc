@@ -1,5 +1,7 @@
 #include "summary/weighted_distribution.h"
 
+#include <ranges>
+
 #include "summary/fold/wide_float.h"
 
 namespace metacomm {
@@ -23,9 +25,12 @@ void WeightedDistribution::StoreVariables(const SummaryDefinition& definition, u
     maps.GetMap(VariableKind::kQuantile, index)[element] =
         definition.IsWeighted() ? GetWeightedQuantile(probability) : GetRepeatedQuantile(probability);
   }
+  // Without any event, a cell has the meaning of a missing value.
+  const MissingAs& missing_as = definition.missing_as;
+  const double fallback = missing_as.kind == MissingAs::Kind::kReplace ? missing_as.replacement : NAN;
   for (size_t index = 0; index < definition.return_periods.size(); ++index)
     maps.GetMap(VariableKind::kReturnLevel, index)[element] =
-        GetReturnLevel(definition.return_periods[index]);
+        GetReturnLevel(definition.return_periods[index], fallback);
 }
 
 double WeightedDistribution::GetWeightedQuantile(double probability) const {
@@ -50,14 +55,13 @@ double WeightedDistribution::GetRepeatedQuantile(double probability) const {
   });
 }
 
-double WeightedDistribution::GetReturnLevel(double period) const {
+double WeightedDistribution::GetReturnLevel(double period, double fallback) const {
   WideFloat weight_above;
-  size_t count = values_.size();
-  for (; count > 1; --count) {
-    weight_above = weight_above + WideFloat{values_[count - 1].weight};
-    if (weight_above.high * period > 1 + kWeightTolerance) break;
+  for (const WeightedValue& entry : std::views::reverse(values_)) {
+    weight_above = weight_above + WideFloat{entry.weight};
+    if (weight_above.high * period > 1 + kWeightTolerance) return entry.value;
   }
-  return count > 0 ? values_[count - 1].value : NAN;
+  return weight_above.high * period >= 1 - kWeightTolerance ? values_.front().value : fallback;
 }
 
 }  // namespace metacomm

@@ -37,7 +37,8 @@ class WeightedDistribution {
  private:
   double GetWeightedQuantile(double probability) const;
   double GetRepeatedQuantile(double probability) const;
-  double GetReturnLevel(double period) const;
+  // Returns `fallback` if all weights sum to less than 1 / `period`.
+  double GetReturnLevel(double period, double fallback) const;
 
   std::vector<WeightedValue> values_;  // Ascending.
 };

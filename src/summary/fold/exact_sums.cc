@@ -84,6 +84,22 @@ WideFloat ExactSums::GetSum(size_t index) const {
   return sum;
 }
 
+// The digits do not overlap, so only a tie in the first inexact addition depends on the later ones.
+double ExactSums::GetRoundedSum(size_t index) const {
+  size_t end = digits_.size();
+  while (end > 0 && digits_[end - 1][index] == 0) --end;
+  WideFloat sum;
+  size_t digit = end;
+  for (double unit = 1; digit > 0 && sum.low == 0; unit /= kDigitBase)
+    sum = WideFloat::FromSum(sum.high, digits_[--digit][index] * unit, 0);
+  while (digit > 0 && digits_[digit - 1][index] == 0) --digit;
+  if (digit > 0 && (digits_[digit - 1][index] < 0) == (sum.low < 0)) {
+    const double neighbor = sum.high + 2 * sum.low;
+    if (neighbor - sum.high == 2 * sum.low) sum.high = neighbor;
+  }
+  return std::ldexp(sum.high, kDigitBits * (first_digit_index_ + static_cast<int>(end) - 1));
+}
+
 void ExactSums::Write(PlaneWriter& writer) const {
   writer.WriteVarint(first_digit_index_ + kMaxDigitIndex);
   writer.WriteVarint(digits_.size());

@@ -43,6 +43,8 @@ class ExactSums {
   void Normalize();
   // Has at least the 106 leading bits.
   WideFloat GetSum(size_t index) const;
+  // The nearest double, with ties to even.
+  double GetRoundedSum(size_t index) const;
   void Write(PlaneWriter& writer) const;
   void Read(PlaneReader& reader);
 

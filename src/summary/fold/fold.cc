@@ -230,6 +230,12 @@ void ConvertPackedNumbers(ByteView packed, bool is_swapped, ByteView missing_val
     const uint8_t* const source = packed.data();
     for (size_t index = 0; index < count; ++index)
       output[index] = static_cast<double>(load(source + index * sizeof(Number), swaps));
+    if constexpr (std::is_integral_v<Number> && sizeof(Number) == 8) {
+      for (size_t index = 0; index < count; ++index) {
+        const Number value = load(source + index * sizeof(Number), swaps);
+        if (missing_value.empty() || value != load(missing_value.data(), swaps)) RequireExactDouble(value);
+      }
+    }
     if (missing_value.empty()) return;
     const Number marker = load(missing_value.data(), swaps);
     size_t index = 0;

@@ -5,7 +5,9 @@
 // grow with the number of cells.
 #pragma once
 
+#include <bit>
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "datatype/abi.h"
@@ -33,6 +35,16 @@ struct FoldArray {
   // Converts `packed`, a part of the elements, with NaN for a missing one.
   void ConvertElements(ByteView packed, double* output) const;
 };
+
+// Throws kInvalidArgument unless a double has the integer `value` exactly.
+template <typename Integer>
+void RequireExactDouble(Integer value) {
+  const uint64_t magnitude = value < 0 ? 0 - static_cast<uint64_t>(value) : static_cast<uint64_t>(value);
+  if (64 - std::countl_zero(magnitude) - std::countr_zero(magnitude) <= std::numeric_limits<double>::digits) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "cannot summarize the integer " + std::to_string(value) +
+                  ", which no double has exactly; to accept its rounding, save the field as double");
+}
 
 struct FoldMember {
   // One array, or those of a group, whose maximum counts. A skipped row has none.

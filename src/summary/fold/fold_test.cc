@@ -237,9 +237,16 @@ void CheckCell(const SummaryDefinition& definition, const SummaryMaps& maps, siz
                                 })
         ->first;
   };
-  for (size_t index = 0; index < definition.return_periods.size(); ++index)
-    EXPECT_NEAR(get(kReturnLevel, index), find_level(1 / definition.return_periods[index]),
-                0.125 + tolerance);
+  for (size_t index = 0; index < definition.return_periods.size(); ++index) {
+    const double rate = 1 / definition.return_periods[index];
+    if (total >= rate) {
+      EXPECT_NEAR(get(kReturnLevel, index), find_level(rate), 0.125 + tolerance);
+    } else if (definition.missing_as.kind == MissingAs::Kind::kReplace) {
+      EXPECT_EQ(get(kReturnLevel, index), definition.missing_as.replacement);
+    } else {
+      EXPECT_THAT(get(kReturnLevel, index), IsNan());
+    }
+  }
   for (size_t index = 0; index < definition.probabilities.size(); ++index) {
     const double probability = definition.probabilities[index],
                  position = probability * static_cast<double>(samples.size() - 1);
@@ -292,9 +299,24 @@ TEST(FoldTest, RoundsThresholdsAndMatchesMarkersInTheFieldsType) {
   const SummaryDefinition definition{.thresholds = {0.1}, .missing_as = {MissingAs::Kind::kReplace, 0.1}};
   const FoldMember single{{PackArray<float>({0.1F, NAN, 0.11F})}, 1, true};
   EXPECT_THAT(MakeMaps(definition, {{single}}, 3).GetMap(kExceedanceCount), ElementsAre(0, 0, 1));
-  FoldArray integers = PackArray<int64_t>({INT64_MIN, INT64_MIN + 1, 7}, ByteOrder::kBig);
+  FoldArray integers = PackArray<int64_t>({INT64_MIN, INT64_MIN + 1024, 7}, ByteOrder::kBig);
   integers.missing_value = {0x80, 0, 0, 0, 0, 0, 0, 0};
-  EXPECT_THAT(MakeMaps({}, {{{{integers}}}}, 3).GetMap(kMaximum), ElementsAre(IsNan(), -0x1p63, 7));
+  EXPECT_THAT(MakeMaps({}, {{{{integers}}}}, 3).GetMap(kMaximum), ElementsAre(IsNan(), -0x1p63 + 1024, 7));
+  // Its nearest double is that of the marker.
+  integers.elements = PackArray<int64_t>({INT64_MIN + 1}, ByteOrder::kBig).elements;
+  EXPECT_THROW(MakeMaps({}, {{{{integers}}}}, 1), Error);
+}
+
+TEST(FoldTest, RoundsATieOfASumByItsLastDigit) {
+  for (const int exponent : {-60, -200, -900}) {
+    for (const double sign : {-1.0, 0.0, 1.0}) {
+      FoldInputs inputs;
+      for (const double term : {1.0, 0x1p-53, std::ldexp(sign, exponent)})
+        inputs.members.push_back({{PackArray<double>({term, -term})}});
+      const double expected = sign > 0 ? 1 + 0x1p-52 : 1;
+      EXPECT_THAT(MakeMaps({}, inputs, 2).GetMap(kSum), ElementsAre(expected, -expected)) << exponent;
+    }
+  }
 }
 
 TEST(FoldTest, RefusesExactlyTheElementsThatOnlySomeMembersMiss) {
@@ -373,7 +395,7 @@ TEST(FoldTest, MapsHaveTheSameBitsOnEveryAbi) {
     const SummaryMaps maps = MakeMaps(ensemble.definition, ensemble.inputs, ensemble.element_count);
     for (const SummaryVariable& variable : maps.variables()) WriteValue(writer, variable.values);
   }
-  EXPECT_EQ(ComputeChecksum(writer.bytes()), 2325114111566517205U);
+  EXPECT_EQ(ComputeChecksum(writer.bytes()), 10391943788991505613U);
 }
 
 }  // namespace

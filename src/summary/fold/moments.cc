@@ -178,7 +178,7 @@ WideFloat Moments::GetWeightedSum(size_t index) const {
 }
 
 double Moments::GetSum(size_t index) const {
-  return infinities_[index] != 0 ? infinities_[index] : sums_[kValues].GetSum(index).ToDouble();
+  return infinities_[index] != 0 ? infinities_[index] : sums_[kValues].GetRoundedSum(index);
 }
 
 double Moments::GetMean(size_t index, double count) const {

@@ -1,5 +1,7 @@
 #include "summary/fold/value_histograms.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 
 namespace metacomm {
@@ -64,6 +66,12 @@ void ValueHistograms::AddValues(std::span<const double> values, double weight) {
   }
   for (size_t index = 0; index < bins_.size(); ++index) {
     bin.multiple = std::round(values[index] / resolution_) + 0.0;
+    if (std::isinf(bin.multiple) && std::isfinite(values[index])) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  fmt::format("cannot summarize the value {0} with the resolution {1}; if it marks a cell without "
+                              "data, declare the output with missing={0}",
+                              values[index], resolution_));
+    }
     if (bin.multiple >= floors_[index]) AddBin(index, bin);
   }
 }
