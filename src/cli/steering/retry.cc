@@ -13,6 +13,8 @@
 #include "launcher/supervisor/control.h"
 #include "result_log/state/completeness.h"
 #include "study/reader/stage_view.h"
+#include "launcher/ownership/copy_confirmation.h"
+#include "study/definition/stored_study.h"
 
 namespace metacomm {
 namespace {
@@ -116,6 +118,16 @@ int RunRetry(RetryArguments arguments) {
   RunResults results(arguments.directory, UnitScope::kAll);
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
+  // The master evaluates the other selections by itself.
+  const bool selects_from_log = arguments.site_name || arguments.selects_disputed_units ||
+                                arguments.selects_lost_fields || HasStoredStudy(arguments.directory);
+  const bool has_all_records = HasAllRecords(arguments.directory);
+  if (selects_from_log && !has_all_records) {
+    throw Error(ErrorCode::kSystem,
+                fmt::format("the job may have saved results that {} lacks; repeat the `metacomm run` command "
+                            "here to copy them, and then this one",
+                            arguments.directory));
+  }
   if (const auto selected_units = SelectRetriedUnits(arguments, results);
       selected_units || arguments.site_name || arguments.selects_disputed_units) {
     RangeSet units = selected_units.value_or(state.saved_units);
@@ -137,7 +149,7 @@ int RunRetry(RetryArguments arguments) {
                                                          *request.revision, state.generations.GetRevision()));
   }
   const RangeSet units = ConfirmRetry(state, request).discarded_units;
-  if (units.empty()) {
+  if (units.empty() && has_all_records) {
     std::puts("No unit is retried.");
     return 0;
   }
@@ -145,9 +157,9 @@ int RunRetry(RetryArguments arguments) {
   SubmitCommand(arguments.directory, {.kind = SteeringCommand::Kind::kRetry, .retry = request});
   CheckSubmittedRetry(ResultReader(arguments.directory, UnitScope::kAll).state(), state, request, units);
   fmt::print(
-      "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
+      "{}{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",
-      units.Intersect(state.saved_units).size(), units.Intersect(state.failed_units).size());
+      has_all_records ? "" : "At least ", units.Intersect(state.saved_units).size(), units.Intersect(state.failed_units).size());
   return 0;
 }
 

@@ -64,7 +64,11 @@ MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem&
       environment_(environment),
       stored_job_(stored.job.value()),
       visitor_{[this](uint64_t unit_id, const TypePtr& type, ByteView result) {
-                 HandleOutcome(unit_id, [&] { return ensemble_.handle_result(unit_id, type, result); });
+                 HandleOutcome(unit_id, [&] {
+                   const uint64_t added_count = ensemble_.handle_result(unit_id, type, result);
+                   environment_.CheckHandledResult(unit_id, type, result);
+                   return added_count;
+                 });
                },
                [this](uint64_t unit_id, const std::string& message) {
                  HandleOutcome(unit_id, [&] { return ensemble_.handle_failure(unit_id, message); });
@@ -277,6 +281,7 @@ bool MasterCallbacks::RunStep() {
 void MasterCallbacks::Run() {
   while (!has_ended_) {
     if (RunStep() || has_ended_) continue;
+    environment_.HandleIdleCallbacks();
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return has_changed_; });
     has_changed_ = false;

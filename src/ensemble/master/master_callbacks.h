@@ -29,8 +29,12 @@ class MasterCallbacks {
     virtual void OpenUnits(const AdditionRecord& addition) = 0;
     // Precedes OpenUnits for appended rows.
     virtual void RecordExtendedTable(ExtendedTable table) = 0;
+    // Follows each call of handle_result, before the units that it has added. It may throw.
+    virtual void CheckHandledResult(uint64_t /*unit_id*/, const TypePtr& /*type*/, ByteView /*result*/) {}
     // All stored inputs match.
     virtual void HandleAuditEnd() = 0;
+    // The callbacks have nothing to do until the next event.
+    virtual void HandleIdleCallbacks() {}
   };
 
   // `stored` is the state of the log at the start.

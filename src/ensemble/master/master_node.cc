@@ -64,7 +64,7 @@ void MasterNode::HandleMessage(uint16_t gateway_index, const Message& message, T
             log_.AppendType(ComputeChecksum(type.description), type.description);
           },
           [&](const CreditRequest& request) { gateways_.at(gateway_index).requested_credit = request.size; },
-          [&](const CommitCheck& check) { CheckCommitPoint(gateway_index, check.commit_point); },
+          [&](const CommitCheck& check) { HandleCommitCheck(gateway_index, check.commit_point); },
           [&](const MasterCheck& check) { HandleMasterCheck(gateway_index, check); },
           [&](const SiteEnvelope& envelope) {
             scheduler_.HandleSiteMessage(gateway_index, envelope.session, DecodeMessage(envelope.tail), now);
@@ -86,6 +86,12 @@ void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& ch
   CheckCommitPoint(gateway_index, check.commit_point);
   environment_.Send(gateway_index, MasterEpoch{log_.epoch(), log_.state().takeover_count});
   gateways_.at(gateway_index).is_admitted = true;
+}
+
+// The point may be that of a takeover. The promise of the other site's holder then fences this master.
+void MasterNode::HandleCommitCheck(uint16_t gateway_index, const CommitPoint& point) {
+  if (log_.Contains(point) || !log_.MayBeGivenUp()) return CheckCommitPoint(gateway_index, point);
+  gateways_.at(gateway_index).unchecked_points.insert(point);
 }
 
 void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point) {
@@ -289,6 +295,7 @@ TimePoint MasterNode::Flush(TimePoint now) {
   const bool leaves_results_in_spools = !log_.state().unaudited_units.empty() && held_size_ > 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
+    for (const CommitPoint& point : std::exchange(gateway.unchecked_points, {})) HandleCommitCheck(index, point);
     if (!gateway.acknowledgement.finished_batches.empty())
       environment_.Send(index, std::exchange(gateway.acknowledgement, {}));
     // Otherwise a gateway without results would admit a master with an old log, and fence this one.

@@ -97,6 +97,7 @@ class MasterNode : private LeaseScheduler::Environment {
     bool is_admitted = false;
     BatchAcknowledgement acknowledgement;
     CommitPoint known_point;
+    std::set<CommitPoint> unchecked_points;  // See HandleCommitCheck.
   };
   // Something that was appended to the log and takes effect when it is durable.
   struct PendingRecord {
@@ -131,6 +132,7 @@ class MasterNode : private LeaseScheduler::Environment {
   static HeldBatch MakeHeldBatch(uint16_t gateway_index, Results results, const SharedBytes& copy);
   void ReleaseHeldBatches();
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
+  void HandleCommitCheck(uint16_t gateway_index, const CommitPoint& point);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
 
   const JobDescription& job_;

@@ -17,6 +17,7 @@
 #include "ensemble/observer/observer.h"
 #include "ensemble/stores/master_store_service.h"
 #include "wire/directory_layout.h"
+#include "ensemble/master/moved_conversions.h"
 
 namespace metacomm {
 namespace {
@@ -38,7 +39,8 @@ class MasterProcess : private MasterResources, private MasterCore {
                    {GetPosixFileSystem(), loop, GetTimeSinceEpoch,
                     ComputeContextId("", DescribeEnvironment(context.host))},
                    ProcessRecord::Attach()),
-        status_(context) {}
+        status_(context),
+        moved_conversions_(context.job, ensemble) {}
 
   uint64_t Run() {
     std::optional<JobState> final_state;
@@ -193,11 +195,24 @@ class MasterProcess : private MasterResources, private MasterCore {
     }
   }
 
-  void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
-    ExitIfInputSentinelWasRead();
+  void LogMasterFiles() {
     if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
       loop.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
+  }
+
+  // A handler may read its first file after the last input was made.
+  void HandleIdleCallbacks() override {
+    if (ensemble_.handle_result) LogMasterFiles();
+  }
+
+  void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
+    ExitIfInputSentinelWasRead();
+    LogMasterFiles();
     MasterCore::HandleInputs(std::move(request), std::move(inputs), production_time);
+  }
+
+  void CheckHandledResult(uint64_t unit_id, const TypePtr& type, ByteView result) override {
+    moved_conversions_.CheckResult(unit_id, type, result);
   }
 
   void OpenUnits(const AdditionRecord& addition) override {
@@ -283,6 +298,7 @@ class MasterProcess : private MasterResources, private MasterCore {
   }
 
   MasterStatus status_;
+  MovedConversions moved_conversions_;
   std::optional<SiteClient> client_;
   TimePoint next_wait_report_time_;
   bool has_waited_ = false;

@@ -82,6 +82,12 @@ bool FollowerSet::HaveOtherSitesAnswered() const {
   });
 }
 
+bool FollowerSet::HasOtherSitePromised() const {
+  return std::ranges::any_of(followers_, [&](const auto& entry) {
+    return entry.second.summary && !options_.sites.AreAtSameSite(entry.first, own_index());
+  });
+}
+
 bool FollowerSet::HaveAllAnswered(bool or_is_silent) const {
   return std::ranges::all_of(followers_, [&](const auto& entry) {
     return entry.second.summary || (or_is_silent && IsSilent(entry.first));

@@ -60,6 +60,7 @@ class FollowerSet {
   bool HaveAllAnswered(bool or_is_silent) const;
   // Whether each holder at another site has promised, or is silent.
   bool HaveOtherSitesAnswered() const;
+  bool HasOtherSitePromised() const;
   // Whether the follower has confirmed the epoch since the latest promise of any follower.
   bool HasConfirmed(HolderIndex index) const {
     return followers_.at(index).answered_probe >= confirming_probe_;

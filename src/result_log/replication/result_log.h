@@ -76,6 +76,7 @@ class ResultLog {
   void PrepareSnapshot() { store_.PrepareSnapshot(); }
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
+  bool MayBeGivenUp() const { return replicator_.MayBeGivenUp(); }
   bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }
   // Whether this disk is full, or that of an awaited holder.
   bool IsWaitingForSpace() const;
