@@ -40,7 +40,18 @@ std::optional<HolderQuery> MakeOutlineQuery(const Path& holder_directory, Holder
   return query;
 }
 
+bool HasLiveHolder(const HolderAnswer& answer, uint64_t run_id) {
+  return std::ranges::any_of(answer.runs,
+                             [&](const HeldRun& run) { return run.stored.run.id == run_id && run.is_live; });
+}
+
 }  // namespace
+
+bool IsRunLiveElsewhere(const Path& holder_directory) {
+  const HolderIndex index = ReadHolderState(holder_directory).index;
+  const std::optional<HolderQuery> query = MakeOutlineQuery(holder_directory, index);
+  return query && HasLiveHolder(AskOtherHolders(holder_directory, index, *query), query->run_id);
+}
 
 bool HasAllRecords(const Path& holder_directory) {
   const LogDirectory log = GetLogDirectory(holder_directory);
@@ -53,13 +64,12 @@ bool HasAllRecords(const Path& holder_directory) {
   if (!query) return true;
   const HolderAnswer answer = AskOtherHolders(holder_directory, index, *query);
   const LogHistory history = GetLogOutline(LogView(log, false).state()).history;
-  const auto is_live = [&](const HeldRun& run) { return run.stored.run.id == query->run_id && run.is_live; };
   const auto has_later_records = [&](const HeldOutline& held) {
     const LogHistory& other = held.outline.history;
     return !history.Contains(
         other.RemoveEmptyEpochs({other.GetEpochAt(other.end_position), other.end_position}));
   };
-  return !answer.outlines.empty() && std::ranges::none_of(answer.runs, is_live) &&
+  return !answer.outlines.empty() && !HasLiveHolder(answer, query->run_id) &&
          std::ranges::none_of(answer.outlines, has_later_records);
 }
 

@@ -10,6 +10,9 @@ namespace metacomm {
 // `holder_directory` is an output directory or that of a replica. It changes nothing on any holder.
 CopyConfirmation ConfirmCopy(const Path& holder_directory);
 
+// Whether ssh reaches a holder of the run of `holder_directory` that takes part in a launch.
+bool IsRunLiveElsewhere(const Path& holder_directory);
+
 // Whether the log in `holder_directory` has every record of its run, as far as this host and ssh can tell. It
 // is false if the job runs without this host, or if it was not stopped here and no other holder answers.
 bool HasAllRecords(const Path& holder_directory);

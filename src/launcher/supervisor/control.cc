@@ -20,6 +20,7 @@
 #include "launcher/takeover/replica_session.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
+#include "launcher/ownership/copy_confirmation.h"
 
 namespace metacomm {
 namespace {
@@ -243,6 +244,11 @@ bool CancelJob(const Path& output_directory) {
                                     !FindOriginalDirectory(output_directory) && !MayBeCopy(output_directory);
     if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory) && !has_orphaned_hosts) {
       CheckJobHasStopped(output_directory);
+      // Only the origin takes part in every launch.
+      if (ReadHolderState(output_directory).IsReplica() && IsRunLiveElsewhere(output_directory)) {
+        throw Error(ErrorCode::kSystem,
+                    "the job runs without this host; cancel it on the host of its `metacomm run` command");
+      }
       if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory) &&
           !MayBeCopy(output_directory))
         ReleaseRun(output_directory);

@@ -1,6 +1,7 @@
 #include "launcher/supervisor/status_reader.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 #include <numeric>
@@ -16,6 +17,7 @@
 #include "result_log/replication/given_up_log.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
+#include "base/text.h"
 
 namespace metacomm {
 namespace {
@@ -141,8 +143,13 @@ void AddGivenUpWarnings(const Path& output_directory, JobStatus& status) {
   std::error_code is_missing;
   for (const Path& copy :
        std::filesystem::directory_iterator(output_directory / kGivenUpDirectory, is_missing)) {
+    if (const std::optional<std::string> commands = ReadFileIfExists(copy / kGivenUpCommandsFile)) {
+      status.result_warnings.push_back(
+          fmt::format("`metacomm takeover` has given up these commands, so repeat those that still apply: {}",
+                      fmt::join(SplitText(std::string_view(*commands).substr(0, commands->size() - 1), '\n'), ", ")));
+    }
     const std::optional<std::string> list = ReadFileIfExists(copy / kGivenUpUnitsFile);
-    if (!list) continue;
+    if (!list || list->empty()) continue;
     status.result_warnings.push_back(
         fmt::format("`metacomm takeover` has given up the results of {} units, which are computed again; {} "
                     "lists them, and `metacomm export {}` has them",

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/files/pinned_directory.h"
 #include "result_log/reader/log_location.h"
 #include "result_log/storage/compressed_batch.h"
@@ -14,16 +16,53 @@ namespace {
 
 namespace fs = std::filesystem;
 
-RangeSet ListUnitsAfter(SegmentedStorage& segments, uint64_t position) {
-  RangeSet units;
+struct GivenUpRecords {
+  RangeSet units;  // Those with an outcome.
+  std::vector<SteeringCommand> retries;
+  std::string command_list;
+};
+
+// Returns an empty string if no user has given the command, or it changes nothing that the job keeps.
+std::string DescribeGivenUpCommand(const SteeringCommand& command) {
+  using enum SteeringCommand::Kind;
+  static const std::map<SteeringCommand::Kind, std::string> kNames = {
+      {kPause, "pause"},      {kResume, "resume"},           {kExclude, "exclude"},      {kInclude, "exclude --undo"},
+      {kCancel, "cancel"},    {kLimit, "limit"},             {kPrioritize, "prioritize"}, {kDrain, "drain"},
+      {kAbandon, "drain --abandon"}, {kUndrain, "drain --undo"}};
+  if (command.kind == kSetFiles && command.value != 0) return "run --append";
+  if (command.kind == kLaunch && command.value != 0)
+    return command.recomputes ? "run --recompute" : "run --accept-changes";
+  return kNames.contains(command.kind) ? kNames.at(command.kind) : "";
+}
+
+// The other log has given the ids from `first_added_unit` on to other units.
+SteeringCommand RestrictRetry(SteeringCommand command, uint64_t first_added_unit) {
+  if (auto& ranges = command.retry.value().unit_ranges) {
+    RangeSet units;
+    for (const auto& [begin, end] : *ranges) units.Insert(begin, end);
+    units.Erase(first_added_unit, UINT64_MAX);
+    ranges = units.ranges().ToMap();
+  }
+  return command;
+}
+
+GivenUpRecords ReadRecordsAfter(SegmentedStorage& segments, uint64_t position) {
+  GivenUpRecords records;
+  uint64_t first_added_unit = UINT64_MAX;
   RecordScanner scanner(segments, position, segments.GetSize(), kAnyHash);
   while (const auto record = scanner.ReadRecord()) {
-    if (IsBatchRecord(record->header.type))
-      units.Insert(ParseBatchHead(record->header.type, record->body).batch.units);
-    if (record->header.type == RecordType::kFailure)
-      units.Insert(Deserialize<UnitFailure>(record->body).unit_id);
+    const RecordType type = record->header.type;
+    if (IsBatchRecord(type)) records.units.Insert(ParseBatchHead(type, record->body).batch.units);
+    if (type == RecordType::kFailure) records.units.Insert(Deserialize<UnitFailure>(record->body).unit_id);
+    if (type == RecordType::kAddition)
+      first_added_unit = std::min(first_added_unit, Deserialize<AdditionRecord>(record->body).first_unit);
+    if (type != RecordType::kSteering) continue;
+    const auto command = Deserialize<SteeringCommand>(record->body);
+    if (command.retry) records.retries.push_back(RestrictRetry(command, first_added_unit));
+    if (const std::string name = DescribeGivenUpCommand(command); !name.empty())
+      records.command_list += name + '\n';
   }
-  return units;
+  return records;
 }
 
 // Nothing writes the segments that end before `position` again, so the copy shares them.
@@ -50,8 +89,9 @@ void CopyLogFiles(const fs::path& source, const fs::path& target, const Segmente
 void KeepGivenUpLog(const fs::path& log_directory, uint64_t position) {
   const LogDirectory log(GetPosixFileSystem(), log_directory);
   SegmentedStorage segments = log.OpenSegments();
-  const RangeSet units = ListUnitsAfter(segments, position);
-  if (units.empty()) return;
+  const auto [units, retries, command_list] = ReadRecordsAfter(segments, position);
+  for (const SteeringCommand& retry : retries) log.QueueCommand(retry);
+  if (units.empty() && command_list.empty()) return;
   const fs::path parent = ResolvePinnedPath(log_directory.parent_path());
   const bool is_output_directory = log_directory.filename() == kResultLogDirectory;
   const fs::path holder_directory =
@@ -77,6 +117,7 @@ void KeepGivenUpLog(const fs::path& log_directory, uint64_t position) {
   }
   std::string list;
   units.ForEach([&](uint64_t unit_id) { list += fmt::format("{}\n", unit_id); });
+  if (!command_list.empty()) ReplaceFile(target / kGivenUpCommandsFile, command_list);
   ReplaceFile(target / kGivenUpUnitsFile, list);
   GetPosixFileSystem().SyncDirectory(target.parent_path());
   GetPosixFileSystem().SyncDirectory(parent);

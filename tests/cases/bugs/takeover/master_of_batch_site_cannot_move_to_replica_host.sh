@@ -7,7 +7,6 @@
 # Cause: SitePlanner::AddRange clears a batch site's host if it is this one. So its replica starts in the new output
 # directory, and not below the site's `directory`, where its log is.
 # CONTROL=1 moves the master to a host without a replica.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 output_directory=$work_directory/shared/out
