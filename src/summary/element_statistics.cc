@@ -66,7 +66,8 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
     ReadMemberBlock(source, resources, first, rows, lengths);
     FoldInputs block;
     for (size_t row = 0; row < lengths.size(); ++row) {
-      block.members.emplace_back(describe_member(first + row)).arrays = {ViewRow(rows + row * element_count, lengths[row])};
+      block.members.emplace_back(describe_member(first + row)).arrays = {
+          ViewRow(rows + row * element_count, lengths[row])};
       if (definition.IsWeighted()) block.members[row].weight = source.weights[first + row];
     }
     if (first + lengths.size() < source.member_count) {
@@ -77,8 +78,8 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
     if (!order_statistics) continue;
     if (definition.missing_as.kind == MissingAs::Kind::kReplace) {
       RunInParallel(lengths.size(), resources.thread_count, [&](uint64_t row) {
-        const auto replacement =
-            static_cast<Real>(describe_member(first + row).RoundLikeValues(definition.missing_as.replacement));
+        const auto replacement = static_cast<Real>(
+            describe_member(first + row).RoundLikeValues(definition.missing_as.replacement));
         for (Real& value : std::span(rows + row * element_count, element_count))
           value = std::isnan(value) ? replacement : value;
       });

@@ -51,7 +51,8 @@ void CheckAlignment(const FieldGrid& left, const FieldGrid& right) {
       refuse(fmt::format("unit {} lacks the coordinate {} of unit {}", left.unit_id, name, right.unit_id));
     const auto [own_end, other_end] = std::ranges::mismatch(values, other->second);
     if (own_end != values.end() && other_end != other->second.end())
-      refuse(fmt::format("units {} and {} differ in the coordinate {}", std::min(left.unit_id, right.unit_id), std::max(left.unit_id, right.unit_id), name));
+      refuse(fmt::format("units {} and {} differ in the coordinate {}", std::min(left.unit_id, right.unit_id),
+                         std::max(left.unit_id, right.unit_id), name));
   }
 }
 

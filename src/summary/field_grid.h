@@ -30,8 +30,8 @@ struct GridArray {
 // field. Throws kInvalidArgument unless that is an array of numbers.
 GridArray OpenGridArray(uint64_t unit_id, const TypePtr& type, const ByteSource& packed);
 
-// Keeps the longer grid in `longest`, or else the one with coordinates, or of the lower unit. Throws kInvalidArgument if their elements
-// have different meanings. An array may end earlier than the other.
+// Keeps the longer grid in `longest`, or else the one with coordinates, or of the lower unit. Throws
+// kInvalidArgument if their elements have different meanings. An array may end earlier than the other.
 void MergeGrids(FieldGrid grid, std::optional<FieldGrid>& longest);
 
 }  // namespace metacomm

@@ -42,7 +42,8 @@ std::vector<uint64_t> ReadRows(const RunResults& results, const ResultReader& sh
       const size_t count = lengths.emplace_back(CountElements(rows, row, variable));
       std::transform(values, values + count, output, [=](Number value) {
         if (has_fill_value && value == fill_value) return std::numeric_limits<Real>::quiet_NaN();
-        if constexpr (kIsExact && std::is_integral_v<Number> && sizeof(Number) == 8) RequireExactDouble(value);
+        if constexpr (kIsExact && std::is_integral_v<Number> && sizeof(Number) == 8)
+          RequireExactDouble(value);
         return static_cast<Real>(value);
       });
       std::fill(output + count, output + element_count, std::numeric_limits<Real>::quiet_NaN());
@@ -90,7 +91,8 @@ RangeSet ListWidenedFloatUnits(RunResults& results, const RangeSet& units, size_
 
 template <typename Real>
 SummaryMaps ComputeMaps(RunResults& results, const NetcdfVariable& variable, const SummaryMembers& members,
-                        uint64_t element_count, double precision, const RangeSet& float_units, const SummaryOptions& options) {
+                        uint64_t element_count, double precision, const RangeSet& float_units,
+                        const SummaryOptions& options) {
   const LogState& state = results.state();
   const uint64_t mean_size = state.saved_size / std::max<uint64_t>(state.saved_units.size(), 1);
   const uint64_t result_size = std::max(mean_size, element_count * sizeof(Real));
@@ -145,7 +147,8 @@ std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units,
   std::vector<double> values;
   // A result may be large, whatever the field.
   units.ForEach([&](uint64_t unit_id) {
-    ReadRows<double, false>(results, results.reader(), variable, RangeSet::Of(unit_id), 1, &values.emplace_back());
+    ReadRows<double, false>(results, results.reader(), variable, RangeSet::Of(unit_id), 1,
+                            &values.emplace_back());
   });
   return values;
 }
@@ -207,8 +210,8 @@ FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size
   const RangeSet float_units =
       variable.type == NC_FLOAT ? RangeSet() : ListWidenedFloatUnits(results, units.saved, variable_index);
   try {
-    summary.maps =
-        compute_maps(results, variable, members, summary.CountElements(), source.precision, float_units, options);
+    summary.maps = compute_maps(results, variable, members, summary.CountElements(), source.precision,
+                                float_units, options);
   } catch (const RefusedElement& element) {
     RefuseMissingElement(source.name, summary.shape, element.index);
   }

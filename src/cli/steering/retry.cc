@@ -10,11 +10,11 @@
 #include "cli/results/lost_fields.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
+#include "launcher/ownership/copy_confirmation.h"
 #include "launcher/supervisor/control.h"
 #include "result_log/state/completeness.h"
-#include "study/reader/stage_view.h"
-#include "launcher/ownership/copy_confirmation.h"
 #include "study/definition/stored_study.h"
+#include "study/reader/stage_view.h"
 
 namespace metacomm {
 namespace {
@@ -159,7 +159,8 @@ int RunRetry(RetryArguments arguments) {
   fmt::print(
       "{}{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",
-      has_all_records ? "" : "At least ", units.Intersect(state.saved_units).size(), units.Intersect(state.failed_units).size());
+      has_all_records ? "" : "At least ", units.Intersect(state.saved_units).size(),
+      units.Intersect(state.failed_units).size());
   return 0;
 }
 

@@ -295,7 +295,8 @@ TimePoint MasterNode::Flush(TimePoint now) {
   const bool leaves_results_in_spools = !log_.state().unaudited_units.empty() && held_size_ > 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
-    for (const CommitPoint& point : std::exchange(gateway.unchecked_points, {})) HandleCommitCheck(index, point);
+    for (const CommitPoint& point : std::exchange(gateway.unchecked_points, {}))
+      HandleCommitCheck(index, point);
     if (!gateway.acknowledgement.finished_batches.empty())
       environment_.Send(index, std::exchange(gateway.acknowledgement, {}));
     // Otherwise a gateway without results would admit a master with an old log, and fence this one.

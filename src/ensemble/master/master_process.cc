@@ -13,11 +13,11 @@
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/master_core.h"
 #include "ensemble/master/master_status.h"
+#include "ensemble/master/moved_conversions.h"
 #include "ensemble/master/result_compressor.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/stores/master_store_service.h"
 #include "wire/directory_layout.h"
-#include "ensemble/master/moved_conversions.h"
 
 namespace metacomm {
 namespace {

@@ -30,11 +30,12 @@ void MovedConversions::CheckResult(uint64_t unit_id, const TypePtr& type, ByteVi
   const uint64_t refusal_count = ensemble_.get_conversion_refusal_count();
   const bool is_refused = std::exchange(refusal_count_, refusal_count) != refusal_count;
   if (is_refused == IsRefusedAtOrigin(type, result)) return;
-  RefuseRun(fmt::format("the result of unit {} fits the ABI of site {} but not that of site {}, so the master "
-                        "cannot move between them; repeat the command at site {}",
-                        unit_id, job_.sites.at(is_refused ? job_.origin_site : job_.master_site).name,
-                        job_.sites.at(is_refused ? job_.master_site : job_.origin_site).name,
-                        job_.sites.at(job_.origin_site).name));
+  RefuseRun(
+      fmt::format("the result of unit {} fits the ABI of site {} but not that of site {}, so the master "
+                  "cannot move between them; repeat the command at site {}",
+                  unit_id, job_.sites.at(is_refused ? job_.origin_site : job_.master_site).name,
+                  job_.sites.at(is_refused ? job_.master_site : job_.origin_site).name,
+                  job_.sites.at(job_.origin_site).name));
 }
 
 }  // namespace metacomm

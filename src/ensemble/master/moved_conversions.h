@@ -1,6 +1,6 @@
 // A program gets an error in place of a result that its master's ABI cannot represent, and plans later units
-// without that result. So a master at another site keeps the job only while it refuses the same results as the
-// origin's master would.
+// without that result. So a master at another site keeps the job only while it refuses the same results as
+// the origin's master would.
 #pragma once
 
 #include <map>
@@ -25,7 +25,7 @@ class MovedConversions {
 
   const JobDescription& job_;
   const EnsembleDefinition& ensemble_;
-  std::optional<Abi> origin_abi_;  // Unset if this master has the origin's result type.
+  std::optional<Abi> origin_abi_;                // Unset if this master has the origin's result type.
   std::map<uint64_t, AbiConverter> converters_;  // By the id of the source type.
   uint64_t refusal_count_ = 0;
 };

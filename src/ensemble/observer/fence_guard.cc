@@ -125,6 +125,7 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
     links_.SetLaunchEpoch(page_.execution.launch_epoch);
     const FenceExecution& execution = page_.execution;
     fence_.emplace(links_, GetUnitKey(), execution.generation, execution.site, execution.execution_id);
+    fence_->GrantEpoch(GetFirstFenceEpoch(execution.launch_epoch >> kLaunchEpochBitCount));
     // Another node has needed it.
     fence_->GrantEpoch(page_.granted_epoch);
     page_.is_used = true;

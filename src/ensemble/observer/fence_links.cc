@@ -51,16 +51,17 @@ bool ReplaceLink(const std::string& path, const std::string& text) {
 
 }  // namespace
 
-bool FenceLinks::HasLaunchEnded(const std::string& directory) const {
+std::optional<uint64_t> FenceLinks::FindEndedLaunch(const std::string& directory) const {
   const std::optional<std::string> text = ReadUncachedLink(directory, "ended");
-  return text && std::strtoull(text->c_str(), nullptr, 10) >= launch_epoch_;
+  const uint64_t launch_epoch = text ? std::strtoull(text->c_str(), nullptr, 10) : 0;
+  return text && launch_epoch >= launch_epoch_ ? std::optional(launch_epoch) : std::nullopt;
 }
 
 void FenceLinks::EndLaunch(const std::string& directory) const {
   const std::string tokens = directory + "/units",
                     removed_tokens = fmt::format("{}.{}", tokens, launch_epoch_);
   std::error_code error;
-  if (launch_epoch_ != 0 && IsOwnEntry(directory) && !HasLaunchEnded(directory) &&
+  if (launch_epoch_ != 0 && IsOwnEntry(directory) && !FindEndedLaunch(directory) &&
       std::filesystem::exists(tokens, error) &&
       ReplaceLink(directory + "/ended", std::to_string(launch_epoch_)) &&
       rename(tokens.c_str(), removed_tokens.c_str()) == 0)
@@ -70,8 +71,11 @@ void FenceLinks::EndLaunch(const std::string& directory) const {
 std::optional<FenceToken> FenceLinks::ReadToken(const FenceKey& key) {
   const std::optional<std::string> text = ReadUncachedLink(GetTokenDirectory(key), GetTokenName(key));
   // The end is stored before the tokens are removed.
-  if (key.index == 0 && HasLaunchEnded(key.directory))
-    return FenceToken{.generation = UINT64_MAX, .state = FenceToken::State::kFinished};
+  if (const auto launch_epoch = key.index == 0 ? FindEndedLaunch(key.directory) : std::nullopt) {
+    return FenceToken{.generation = UINT64_MAX,
+                      .epoch = GetFirstFenceEpoch(*launch_epoch >> kLaunchEpochBitCount),
+                      .state = FenceToken::State::kFinished};
+  }
   if (!text) return std::nullopt;
   FenceToken token;
   int state = 0, wait_milliseconds = 0;
@@ -95,7 +99,7 @@ FenceStore::Creation FenceLinks::CreateToken(const FenceKey& key, const FenceTok
     is_created = symlink(text.c_str(), path.c_str()) == 0;
   }
   if (is_created)
-    return key.index == 0 && HasLaunchEnded(key.directory) ? Creation::kExists : Creation::kCreated;
+    return key.index == 0 && FindEndedLaunch(key.directory) ? Creation::kExists : Creation::kCreated;
   const int error_number = errno;
   // The first token may have been released since. Any other entry would make the caller loop.
   if (struct stat status{}; error_number == EEXIST && (lstat(path.c_str(), &status) != 0 || ReadToken(key)))

@@ -9,7 +9,7 @@ namespace metacomm {
 // throws.
 class FenceLinks : public FenceStore {
  public:
-  // The log's epoch at the start of the launch that has assigned the running unit, or 0 if that is unknown.
+  // MakeFenceLaunch of the launch that has assigned the running unit, or 0 if that is unknown.
   void SetLaunchEpoch(uint64_t launch_epoch) { launch_epoch_ = launch_epoch; }
   // Every unit has an outcome. Replaces all tokens in `directory` by one link, which blocks the executions of
   // this launch and of earlier ones as a finished token does.
@@ -21,7 +21,8 @@ class FenceLinks : public FenceStore {
   void RemoveToken(const FenceKey& key) override;
 
  private:
-  bool HasLaunchEnded(const std::string& directory) const;
+  // Returns the launch that has ended in `directory`, unless it is earlier than this one.
+  std::optional<uint64_t> FindEndedLaunch(const std::string& directory) const;
   Creation ReportFailure(const std::string& path, int error_number);
 
   uint64_t launch_epoch_ = 0;

@@ -35,6 +35,21 @@ TEST_F(FenceLinksTest, AnotherProcessReadsTheToken) {
             std::tuple(uint64_t{1} << 62, 4, 3, FenceToken::State::kFinished));
 }
 
+TEST_F(FenceLinksTest, GivenUpExecutionReplacesNeitherATokenNorTheEndOfATakeover) {
+  UnitFence valid = MakeFence(first_links_, MakeFenceLaunch(1, 10));
+  valid.GrantEpoch(GetFirstFenceEpoch(1));
+  ASSERT_TRUE(Overwrite(valid));
+  valid.Finish(true);
+  second_links_.SetLaunchEpoch(MakeFenceLaunch(0, 11));
+  UnitFence given_up(second_links_, 7, UINT64_MAX - 1, 4);
+  for (const uint32_t epoch : {2, 3}) {
+    EXPECT_FALSE(Overwrite(given_up));
+    given_up.GrantEpoch(epoch);
+    EXPECT_FALSE(Overwrite(given_up));
+    first_links_.EndLaunch(directory_);
+  }
+}
+
 TEST_F(FenceLinksTest, EndOfALaunchRemovesItsTokensAndBlocksOnlyItsOwnExecutions) {
   UnitFence first = MakeFence(first_links_, 10), stale = MakeFence(second_links_, 10);
   ASSERT_TRUE(Overwrite(first));

@@ -6,9 +6,23 @@
 
 namespace metacomm {
 
+// Orders the launches of a run, also beyond `metacomm takeover`, whose given-up site may launch it again.
+constexpr int kLaunchEpochBitCount = 48;
+constexpr uint64_t MakeFenceLaunch(uint64_t takeover_count, uint64_t launch_epoch) {
+  return takeover_count << kLaunchEpochBitCount | launch_epoch;
+}
+
+// Each takeover count has a range of fence epochs, above those of the lower counts.
+constexpr int kFenceEpochBitCount = 20;
+constexpr uint32_t GetFenceTakeoverCount(uint32_t epoch) { return epoch >> kFenceEpochBitCount; }
+// That of an execution to which the master has granted none. A result without side effects has the epoch 0.
+constexpr uint32_t GetFirstFenceEpoch(uint64_t takeover_count) {
+  return static_cast<uint32_t>(takeover_count << kFenceEpochBitCount) + 1;
+}
+
 struct FenceExecution {
   uint64_t generation = 0;    // The latest that has discarded the unit.
-  uint64_t launch_epoch = 0;  // See FenceLinks.
+  uint64_t launch_epoch = 0;  // From MakeFenceLaunch; see FenceLinks.
   uint16_t site = 0;
   bool is_check = false;           // It repeats a finished unit on purpose, so it may append.
   bool redirects_appends = false;  // See AppendRedirection.

@@ -65,7 +65,8 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
   for (auto* list : {&directories.exempt, &directories.caches, &directories.shared_memory})
     std::erase_if(*list,
                   [&](const std::string& path) { return (working_directory + '/').starts_with(path); });
-  for (const char* name : {"METACOMM_JOB_DIRECTORY", "METACOMM_DATA_DIRECTORY", "METACOMM_OUTPUT_DIRECTORY"})
+  for (const char* name : {"METACOMM_JOB_DIRECTORY", "METACOMM_DATA_DIRECTORY", "METACOMM_OUTPUT_DIRECTORY",
+                           "METACOMM_ORIGIN_DIRECTORY"})
     AddDirectory(GetEnvironmentVariable(name), directories.exempt);
   AddDirectory(GetCodeDirectory(), directories.exempt);
   AddDirectory(table_directory, directories.exempt);

@@ -19,6 +19,9 @@ UnitFence::LastToken UnitFence::ReadLastToken(const std::string& path) {
 // True only if the master can no longer save the result of the token's execution.
 bool UnitFence::MayReplace(const FenceToken& token) const {
   if (IsOfThisExecution(token)) return true;
+  if (token.state != FenceToken::State::kReleased &&
+      GetFenceTakeoverCount(token.epoch) > GetFenceTakeoverCount(token_.epoch))
+    return false;
   // A copy of the output directory may have had later generations.
   if (token.generation > std::max(token_.generation, overridden_generation_)) return false;
   return token.state == FenceToken::State::kReleased || token.generation < token_.generation ||
@@ -59,7 +62,9 @@ bool UnitFence::TakeToken(const std::string& path, Directory& directory, FileAcc
     }
     if (access == FileAccess::kExtend && (!last || last->state == FenceToken::State::kReleased)) break;
     // The master still expects the epoch of an execution that has failed.
-    if (last && last->generation == token_.generation) token_.epoch = std::max(token_.epoch, last->epoch);
+    if (last && last->generation == token_.generation &&
+        GetFenceTakeoverCount(last->epoch) == GetFenceTakeoverCount(token_.epoch))
+      token_.epoch = std::max(token_.epoch, last->epoch);
     // Otherwise a dead host's token would block every execution that is ended within kFenceTimeout.
     directory.wait_duration = last && last->state != FenceToken::State::kRunning ? last->wait_duration : 0s;
     const FenceStore::Creation creation = store_.CreateToken({path, unit_id_, index}, token_);
@@ -143,7 +148,8 @@ bool HasTokenOfOtherSite(FenceStore& store, FenceKey key, uint16_t site) {
 void UnitFence::Release(bool keeps_tokens) {
   token_.state = FenceToken::State::kReleased;
   for (const auto& [path, directory] : directories_) {
-    if (!keeps_tokens && directory.own_index == 0 && token_.epoch == kFirstFenceEpoch) {
+    if (!keeps_tokens && directory.own_index == 0 &&
+        token_.epoch == GetFirstFenceEpoch(GetFenceTakeoverCount(token_.epoch))) {
       store_.RemoveToken({path, unit_id_, 0});
     } else {
       StoreEnding(path, directory);

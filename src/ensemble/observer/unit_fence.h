@@ -7,11 +7,11 @@
 #include <string>
 
 #include "base/clock.h"
+#include "ensemble/observer/fence_status.h"
 
 namespace metacomm {
 
-// Of an execution to which the master has granted none. A result without side effects has the epoch 0.
-constexpr uint32_t kFirstFenceEpoch = 1;
+constexpr uint32_t kFirstFenceEpoch = GetFirstFenceEpoch(0);
 // An execution that may have files open calls UnitFence::IsOutranked this often.
 constexpr Duration kFencePollInterval = 1s;
 // The longest wait for an outranked execution to end. Its host may be dead.

@@ -43,10 +43,12 @@ void HolderSlot::StartHolder() {
   const RunFile run_file{job_.job_id, run_};
   const bool is_origin = index_ == kOriginHolder;
   // `metacomm takeover` needs the master's files while no master can send them again.
-  const bool may_take_over = HolderSites(job_).HasFollowingSite() && job_.GetHolderSite(index_) != job_.origin_site;
-  const Path directory = is_origin ? options_.directory
-                                   : PrepareHolderDirectory(options_.directory, index_,
-                                                            options_.job_directory, log_directory_, run_file, may_take_over ? options_.session : 0);
+  const bool may_take_over =
+      HolderSites(job_).HasFollowingSite() && job_.GetHolderSite(index_) != job_.origin_site;
+  const Path directory =
+      is_origin ? options_.directory
+                : PrepareHolderDirectory(options_.directory, index_, options_.job_directory, log_directory_,
+                                         run_file, may_take_over ? options_.session : 0);
   const std::string& working_directory = options_.plan.working_directory;
   MasterCommand command{
       is_origin ? range_.command : options_.plan.master_command,
@@ -110,6 +112,8 @@ void HolderSlot::AddMasterInputs(SpawnOptions& options) {
                              [&](const std::string& other) { return other.starts_with(prefix); }))
       options.variables.push_back(std::move(variable));
   }
+  if (index_ != kOriginHolder)
+    options.variables.push_back("METACOMM_ORIGIN_DIRECTORY=" + job_.origin_directory);
   const int fifo = index_ == kOriginHolder ? options_.master_input : -1;
   if (std::exchange(has_started_master_, true) || fifo < 0)
     replayed_input_ = ReplayStandardInput(directory, fifo);

@@ -181,7 +181,8 @@ class SitePlanner {
   AgentPlan& AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     range.has_additional_workers = range.role == ProcessRole::kWorker && site_.has_automatic_workers;
     // A replica's log is below the site's directory, also after the master has moved to its host.
-    if (site_.launcher == LauncherKind::kBatch && host == GetHostName() && range.role != ProcessRole::kReplica)
+    if (site_.launcher == LauncherKind::kBatch && host == GetHostName() &&
+        range.role != ProcessRole::kReplica)
       host.clear();
     std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
     if (first_part_ + part > 0) name += fmt::format("+{}", first_part_ + part);

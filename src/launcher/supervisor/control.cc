@@ -9,6 +9,7 @@
 #include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_files.h"
+#include "launcher/ownership/copy_confirmation.h"
 #include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/manual_restoration.h"
 #include "launcher/ownership/output_directory.h"
@@ -20,7 +21,6 @@
 #include "launcher/takeover/replica_session.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
-#include "launcher/ownership/copy_confirmation.h"
 
 namespace metacomm {
 namespace {

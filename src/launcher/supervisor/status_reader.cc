@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/files/file_age.h"
+#include "base/text.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
@@ -17,7 +18,6 @@
 #include "result_log/replication/given_up_log.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
-#include "base/text.h"
 
 namespace metacomm {
 namespace {
@@ -144,9 +144,9 @@ void AddGivenUpWarnings(const Path& output_directory, JobStatus& status) {
   for (const Path& copy :
        std::filesystem::directory_iterator(output_directory / kGivenUpDirectory, is_missing)) {
     if (const std::optional<std::string> commands = ReadFileIfExists(copy / kGivenUpCommandsFile)) {
-      status.result_warnings.push_back(
-          fmt::format("`metacomm takeover` has given up these commands, so repeat those that still apply: {}",
-                      fmt::join(SplitText(std::string_view(*commands).substr(0, commands->size() - 1), '\n'), ", ")));
+      status.result_warnings.push_back(fmt::format(
+          "`metacomm takeover` has given up these commands, so repeat those that still apply: {}",
+          fmt::join(SplitText(std::string_view(*commands).substr(0, commands->size() - 1), '\n'), ", ")));
     }
     const std::optional<std::string> list = ReadFileIfExists(copy / kGivenUpUnitsFile);
     if (!list || list->empty()) continue;

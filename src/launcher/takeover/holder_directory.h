@@ -63,7 +63,8 @@ uint64_t ReadInode(const Path& path);
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback = {});
 void WriteHolderState(const Path& holder_directory, const HolderState& state);
 
-// Creates or resets the directory of a replica whose log is in `log_directory`, and returns it. It keeps the master's command and inputs if they are those of the launch `kept_session`.
+// Creates or resets the directory of a replica whose log is in `log_directory`, and returns it. It keeps the
+// master's command and inputs if they are those of the launch `kept_session`.
 Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, const Path& job_directory,
                             const Path& log_directory, const RunFile& run_file, uint64_t kept_session = 0);
 

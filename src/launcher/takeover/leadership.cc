@@ -80,8 +80,9 @@ void Leadership::HandleReport(const HolderReport& report) {
   if (own_.notice && own_.phase != HolderPhase::kStopping && IsGivenUp(own_.notice->takeover_count))
     DiscardNotice();
   // A new origin resumes the run whose end a manually started replica still reports.
-  const bool is_of_earlier_launch = own_.index == kOriginHolder && (own_.session == 0 || report.session == 0) &&
-                                    !own_.has_seen_master && report.phase != HolderPhase::kStopping;
+  const bool is_of_earlier_launch = own_.index == kOriginHolder &&
+                                    (own_.session == 0 || report.session == 0) && !own_.has_seen_master &&
+                                    report.phase != HolderPhase::kStopping;
   if (report.notice && !own_.notice && !is_of_earlier_launch && !IsGivenUp(report.notice->takeover_count))
     AcceptNotice(*report.notice);
 }

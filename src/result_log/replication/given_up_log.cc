@@ -25,10 +25,16 @@ struct GivenUpRecords {
 // Returns an empty string if no user has given the command, or it changes nothing that the job keeps.
 std::string DescribeGivenUpCommand(const SteeringCommand& command) {
   using enum SteeringCommand::Kind;
-  static const std::map<SteeringCommand::Kind, std::string> kNames = {
-      {kPause, "pause"},      {kResume, "resume"},           {kExclude, "exclude"},      {kInclude, "exclude --undo"},
-      {kCancel, "cancel"},    {kLimit, "limit"},             {kPrioritize, "prioritize"}, {kDrain, "drain"},
-      {kAbandon, "drain --abandon"}, {kUndrain, "drain --undo"}};
+  static const std::map<SteeringCommand::Kind, std::string> kNames = {{kPause, "pause"},
+                                                                      {kResume, "resume"},
+                                                                      {kExclude, "exclude"},
+                                                                      {kInclude, "exclude --undo"},
+                                                                      {kCancel, "cancel"},
+                                                                      {kLimit, "limit"},
+                                                                      {kPrioritize, "prioritize"},
+                                                                      {kDrain, "drain"},
+                                                                      {kAbandon, "drain --abandon"},
+                                                                      {kUndrain, "drain --undo"}};
   if (command.kind == kSetFiles && command.value != 0) return "run --append";
   if (command.kind == kLaunch && command.value != 0)
     return command.recomputes ? "run --recompute" : "run --accept-changes";

@@ -44,7 +44,9 @@ class LogReplicator {
   // Whether most voters have empty disks, and the others cannot show that nothing was saved on those.
   bool NeedsRecovery() const;
   // Whether `metacomm takeover` may have given up this log without this master's knowledge.
-  bool MayBeGivenUp() const { return options_.sites.HasFollowingSite() && !followers_.HasOtherSitePromised(); }
+  bool MayBeGivenUp() const {
+    return options_.sites.HasFollowingSite() && !followers_.HasOtherSitePromised();
+  }
   bool IsFollowerDiskFull(HolderIndex index) const { return followers_.IsDiskFull(index); }
   // Whether the holder is this one, is silent, stores nothing, or has every committed record.
   bool IsCurrentOrSilent(HolderIndex index) const;

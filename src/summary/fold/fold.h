@@ -40,7 +40,8 @@ struct FoldArray {
 template <typename Integer>
 void RequireExactDouble(Integer value) {
   const uint64_t magnitude = value < 0 ? 0 - static_cast<uint64_t>(value) : static_cast<uint64_t>(value);
-  if (64 - std::countl_zero(magnitude) - std::countr_zero(magnitude) <= std::numeric_limits<double>::digits) return;
+  if (64 - std::countl_zero(magnitude) - std::countr_zero(magnitude) <= std::numeric_limits<double>::digits)
+    return;
   throw Error(ErrorCode::kInvalidArgument,
               "cannot summarize the integer " + std::to_string(value) +
                   ", which no double has exactly; to accept its rounding, save the field as double");

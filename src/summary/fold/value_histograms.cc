@@ -67,10 +67,11 @@ void ValueHistograms::AddValues(std::span<const double> values, double weight) {
   for (size_t index = 0; index < bins_.size(); ++index) {
     bin.multiple = std::round(values[index] / resolution_) + 0.0;
     if (std::isinf(bin.multiple) && std::isfinite(values[index])) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  fmt::format("cannot summarize the value {0} with the resolution {1}; if it marks a cell without "
-                              "data, declare the output with missing={0}",
-                              values[index], resolution_));
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("cannot summarize the value {0} with the resolution {1}; if it marks a cell without "
+                      "data, declare the output with missing={0}",
+                      values[index], resolution_));
     }
     if (bin.multiple >= floors_[index]) AddBin(index, bin);
   }

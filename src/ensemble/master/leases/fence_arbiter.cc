@@ -1,5 +1,7 @@
 #include "ensemble/master/leases/fence_arbiter.h"
 
+#include "ensemble/observer/fence_status.h"
+
 namespace metacomm {
 namespace {
 
@@ -11,7 +13,9 @@ bool MayDeliver(const SiteRecord& site, uint64_t unit_id) {
 
 uint32_t FenceArbiter::GetLoggedEpoch(uint64_t unit_id) const {
   const auto entry = log_.fence_epochs.find(unit_id);
-  return entry != log_.fence_epochs.end() ? entry->second : 0;
+  // The site that a takeover has given up may displace the tokens of earlier executions.
+  return std::max(entry != log_.fence_epochs.end() ? entry->second : 0,
+                  GetFirstFenceEpoch(log_.takeover_count) - 1);
 }
 
 std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, const FenceRequest& request,
@@ -20,6 +24,8 @@ std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, cons
   if (log_.HasOutcome(unit_id) || (!request.is_check && !sites_[site].leases.units().Contains(unit_id)) ||
       !log_.generations.SelectStaleUnits(RangeSet::Of(unit_id), request.generation).empty())
     return std::nullopt;
+  // This log is given up, and the blocker's result may be saved.
+  if (GetFenceTakeoverCount(request.blocker_epoch) > log_.takeover_count) return std::nullopt;
   const uint32_t epoch = GetLoggedEpoch(unit_id), next_epoch = std::max(epoch, request.blocker_epoch) + 1;
   if (request.is_check) return Grant{next_epoch, std::max(epoch, 1U)};
   UnitRecord& record = records_[unit_id];
@@ -37,7 +43,7 @@ std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, cons
 
 RangeSet FenceArbiter::RejectOutrankedResults(const ResultBatch& batch, TimePoint now) {
   RangeSet units;
-  if (batch.fence_epoch == 0 || log_.fence_epochs.empty()) return units;
+  if (batch.fence_epoch == 0 || (log_.fence_epochs.empty() && log_.takeover_count == 0)) return units;
   const Duration unit_time = batch.cost.GetTotalDuration(batch.units.size()) / batch.units.size();
   batch.units.ForEach([&](uint64_t unit_id) {
     if (batch.fence_epoch >= GetLoggedEpoch(unit_id)) return;

@@ -36,7 +36,7 @@ class FenceArbiter {
     TimePoint overdue_time;
   };
 
-  // Returns 0 if the unit has had no grant since it was last discarded.
+  // Is below the first epoch if the unit has had no grant since it was last discarded.
   uint32_t GetLoggedEpoch(uint64_t unit_id) const;
 
   const LogState& log_;

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "ensemble/observer/fence_status.h"
 #include "wire/trial_units.h"
 
 namespace metacomm {
@@ -486,7 +487,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                durations,
                predictor_.ListClasses(site.repredicted_units)};
   directive.changed_path_lengths = predictor_.ListPathClasses(std::exchange(site.repredicted_units, {}));
-  directive.launch_epoch = log_.launch_epoch;
+  directive.launch_epoch = MakeFenceLaunch(log_.takeover_count, log_.launch_epoch);
   directive.store_limits = std::move(store_limits);
   directive.has_classes = classes_.is_used();
   directive.changed_classes = classes_.SplitUnits(reclassified_units);
