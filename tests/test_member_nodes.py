@@ -140,7 +140,10 @@ def test_unit_whose_further_node_has_side_effects_is_not_repeated_by_a_check(wor
     script = ON_LAST_NODE + f"'date +%N > {prefix}-$METACOMM_UNIT_ID'\n"
     run_members(workspace, script, "--nodes", "2", "--cores", "1")
     contents = (workspace.directory / "depth-0").read_text()
-    run_members(workspace, script, "--nodes", "2", "--cores", "2", "--append", rows=[{"x": 0}, {"x": 1}])
+    options, rows = ["--nodes", "2", "--cores", "2", "--append"], [{"x": 0}, {"x": 1}]
+    job = run_members(workspace, script, *options, rows=rows, expected_status=2)
+    assert "was not checked" in job.read_output()
+    run_members(workspace, script, *options, "--accept-changes", rows=rows)
     assert (workspace.directory / "depth-0").read_text() == contents
     assert (workspace.directory / "depth-1").exists()
 

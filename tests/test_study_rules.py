@@ -1,6 +1,7 @@
 """The rules of a table run in a study: changed inputs, differing sites, and two executions of one row."""
 
 import fcntl
+import math
 import os
 import signal
 import sys
@@ -240,10 +241,13 @@ def test_stage_that_cannot_be_checked_is_named(workspace):
         write_study(workspace, text, "x\n1\n2\n" + index * "3\n4\n")
         away = {"name": "away", "workers": index, "command_prefix": ["env", "UNUSED=1"]}
         sites = [site | {"store_size": "2MB"} for site in [{"name": "home", "workers": 1 - index}, away]]
-        job = run_study(workspace, *options, configuration=workspace.write_configuration(sites, LINKS))
+        configuration = workspace.write_configuration(sites, LINKS)
+        job = run_study(workspace, *options, configuration=configuration, expected_status=2 * index)
     output = job.read_output()
     assert "site away" in output and "was not checked in stage b" in output
     assert "was not checked in the stored fields of stage a" in output
+    assert "result_tolerance = inf" in output
+    run_study(workspace, configuration=workspace.write_configuration(sites, LINKS, result_tolerance=math.inf))
 
 
 @pytest.mark.parametrize("differing_stage", ["a", "b", None])

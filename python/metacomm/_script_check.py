@@ -1,6 +1,7 @@
 """Repeats a saved unit in a copy of the script's process, to find settings that the workers lack."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import math
@@ -20,6 +21,7 @@ from ._function.modules import compute_digest
 from ._job import find_unbound_processors
 from ._library import Client, check_status, library
 from ._processes import execute_in_children, fork_process
+from ._resources import ResourceTexts
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
 
@@ -85,10 +87,21 @@ def count_written_bytes() -> float:
     return math.nan
 
 
-def serve_executions(connection: Any, header: Any, function: Any, session: Session) -> NoReturn:
+def apply_resources(session: Session, resources: ResourceTexts | None, unit_id: int) -> None:
+    """Gives this process the variables and the thread counts that a worker has for the unit."""
+    set_variable = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.c_char_p)(os.environb.__setitem__)
+    texts = None if resources is None else json.dumps(resources).encode()
+    directory = os.fsencode(session.output_directory)
+    check_status(library.mc_python_apply_resources(directory, texts, ctypes.c_uint64(unit_id), set_variable))
+
+
+def serve_executions(
+    connection: Any, header: Any, function: Any, session: Session, resources: ResourceTexts | None
+) -> NoReturn:
     """Answers each row with the result's type and bytes and whether it has written anything, or with None."""
 
     def execute() -> tuple[Any, bytes, bool]:
+        apply_resources(session, resources, unit_id)
         written_size = count_written_bytes()
         return *_worker.execute_row(
             header, function, session.shared_inputs, row
@@ -103,7 +116,7 @@ def serve_executions(connection: Any, header: Any, function: Any, session: Sessi
         connection.poll(None)  # Most copies never get a row.
         check_status(library.mc_python_redirect_appends(os.fsencode(session.output_directory)))
         while True:
-            row, repetition_count = connection.recv()
+            row, unit_id, repetition_count = connection.recv()
             if repetition_count > 0 and not repetitions:
                 # Children share the state of a compiled generator, so only a second call draws other numbers.
                 child_count = min(math.ceil(repetition_count / 2), count_affordable_children())
@@ -135,8 +148,9 @@ class ScriptCheck:
         function: Callable[..., Any],
         call: PackedCall,
         max_unit_seconds: float = math.inf,
+        resources: ResourceTexts | None = None,
     ) -> None:
-        """A unit that took longer than `max_unit_seconds` is not repeated."""
+        """A unit that took longer than `max_unit_seconds` is not repeated. A Pool passes `resources`."""
         start_time = time.monotonic()
         self.session, self.call, self.max_unit_seconds = session, call, max_unit_seconds
         self.connection, child_connection = multiprocessing.connection.Pipe()
@@ -152,7 +166,7 @@ class ScriptCheck:
             # Without the memory for a copy, the call goes on unchecked.
             with child_connection, contextlib.suppress(OSError), defer_signals():
                 if (child_id := fork_process()) == 0:
-                    serve_executions(child_connection, call.header, function, session)
+                    serve_executions(child_connection, call.header, function, session, resources)
                 self.child_id = child_id
                 if processors := find_unbound_processors():
                     os.sched_setaffinity(child_id, processors)
@@ -162,11 +176,11 @@ class ScriptCheck:
         self.elapsed_seconds = time.monotonic() - start_time  # By which it has delayed the script.
 
     def execute_row(
-        self, row: bytearray, repetition_count: int, timeout: float, is_interrupted: Callable[[], bool]
+        self, row: bytearray, request: dict[str, Any], timeout: float, is_interrupted: Callable[[], bool]
     ) -> tuple[bytes, ...]:
         deadline = time.monotonic() + timeout
         with contextlib.suppress(OSError, EOFError):
-            self.connection.send((bytes(row), repetition_count))
+            self.connection.send((bytes(row), request["executed_unit_id"], request["repetition_count"]))
             while time.monotonic() < deadline and not is_interrupted():
                 if self.connection.poll(POLL_SECONDS):
                     *result, has_written = self.connection.recv() or [True]
@@ -189,7 +203,7 @@ class ScriptCheck:
             timeout = (
                 BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * reply["unit_seconds"] if has_timeout else math.inf
             )
-            result = self.execute_row(row, reply["repetition_count"], timeout, is_interrupted)
+            result = self.execute_row(row, reply, timeout, is_interrupted)
             reply, row = client.send_request("continue_check", result)
             execution_count += 1
         self.is_repeatable &= execution_count == 1
@@ -230,7 +244,8 @@ class ScriptCheck:
         path, line = self.session.output_directory / CHECKED_FUNCTIONS_FILE, self.function_digest + "\n"
         start_time, fields = time.monotonic(), {"unit_id": unit_id, "row_index": row_index}
         try:
-            verdict, row = self.session.send_call("begin_check", self.call, **fields)
+            setting = self.session.checked_thread_setting or ""
+            verdict, row = self.session.send_call("begin_check", self.call, thread_setting=setting, **fields)
             unit_seconds = verdict.get("unit_seconds", 0)
             is_long = unit_seconds >= LONG_UNIT_SECONDS
             if unit_seconds > self.max_unit_seconds or (

@@ -248,7 +248,9 @@ class Pool(concurrent.futures.Executor):
             column = make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows
             call = self._session.describe_call(packed_function, [column])
             self._dispatcher.open_pool(call, kind)
-            check = future._script_check = ScriptCheck(self._session, function, call, max_unit_seconds)
+            check = future._script_check = ScriptCheck(
+                self._session, function, call, max_unit_seconds, resources
+            )
             schedule.begin_check(key, memoized_results)
 
             def end_check(future: Any) -> None:

@@ -30,11 +30,7 @@ bool CallClient::RefreshLog(bool tolerates_damage) {
 
 bool CallClient::HasProvisionalOutcomes() {
   if (!RefreshLog(true)) return false;
-  const auto is_provisional = [](const auto& entry) {
-    const auto& [record, units] = entry.second;
-    // A pending context has a message once a master has found that it cannot be checked.
-    return !units.empty() && (record.verdict == ContextVerdict::kFailed || record.message.empty());
-  };
+  const auto is_provisional = [](const auto& entry) { return !entry.second.units.empty(); };
   return std::ranges::any_of(reader_->state().contexts.contexts(), is_provisional) ||
          !reader_->state().ListPendingRewrites().empty() ||
          !ListPendingRetries(output_directory_, reader_->state()).empty();

@@ -105,7 +105,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     const Json& unit_id = request.at("unit_id");
     return client.check.Begin(client.output_directory, call,
                               unit_id.is_null() ? std::nullopt : std::optional(unit_id.get<uint64_t>()),
-                              request.at("row_index"));
+                              request.at("row_index"), request.value("thread_setting", ""));
   }
   if (operation == "continue_check") return client.check.AddExecution(parts);
   if (operation == "add_call") {

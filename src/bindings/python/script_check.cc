@@ -4,13 +4,19 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/files/process_lock.h"
+#include "base/system/thread_variables.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_files.h"
+#include "bindings/python/call_resources.h"
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
+#include "ensemble/context/environment.h"
 #include "ensemble/master/contexts/context_service.h"
 #include "ensemble/master/contexts/reference_units.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/resources/thread_pools.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
 
@@ -29,6 +35,21 @@ bool AreUnitsRepeatable(const std::string& output_directory, const LogState& sta
   return files.GetUnrepeatableReason().empty();
 }
 
+// Whether the saved units have had other `cores` than the call. The master compares those, and names the
+// cause.
+bool AwaitsCheckOfThreads(const LogState& state, const std::string& thread_setting) {
+  bool has_trusted_context = false;
+  for (const auto& [id, context] : state.contexts.contexts()) {
+    if (!context.record.IsTrusted()) continue;
+    const auto digest = context.record.environment.find("$OMP_NUM_THREADS");
+    if (digest != context.record.environment.end() &&
+        digest->second == ComputeVariableDigest("OMP_NUM_THREADS", thread_setting))
+      return false;
+    has_trusted_context = true;
+  }
+  return has_trusted_context && !thread_setting.empty();
+}
+
 // The script has another hash seed than the workers, so the items of a set have another order.
 bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
   return reference.is_text && sample.is_text &&
@@ -40,7 +61,8 @@ bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
 }  // namespace
 
 Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& call,
-                         std::optional<uint64_t> unit_id, uint64_t row_index) {
+                         std::optional<uint64_t> unit_id, uint64_t row_index,
+                         const std::string& thread_setting) {
   const double tolerance = ReadJobOfRun(output_directory).result_tolerance;
   ResultReader reader(output_directory);
   const LogState& state = reader.state();
@@ -49,6 +71,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
   if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state))
     return {{{"has_unit", !units.empty()}}};
+  if (AwaitsCheckOfThreads(state, thread_setting)) return {{{"has_unit", false}}};
   std::optional<CheckedUnit> reference = ReadReference(reader, units);
   const ResultCost cost = reference ? reader.ReadResult(reference->unit_id).cost : ResultCost();
   if (!reference || cost.attempt_count == 0) return {{{"has_unit", true}}};
@@ -94,6 +117,7 @@ Reply ScriptCheck::RequestExecution() {
   request_time_ = GetMonotonicTime();
   if (reproduction_->stage() != kEnded)
     return {{{"unit_seconds", ToSeconds(unit_time_)},
+             {"executed_unit_id", unit_id_},
              {"repetition_count", reproduction_->CountUsefulRepetitions()}},
             row};
   const Reproduction::Outcome& outcome = reproduction_->outcome();
@@ -113,6 +137,32 @@ extern "C" int mc_python_redirect_appends(const char* output_directory) {
     if (job.observes_units && !job.sites.at(job.origin_site).unobserved.is_declared)
       RedirectRepeatedAppends(GetFileTableDirectory(log.path(), true),
                               log.ReadPromise().value_or(Promise()).run_id, job.sites.size() > 1);
+    return MC_SUCCESS;
+  });
+}
+
+// For the same copy. Passes the variables that a worker would give the unit to `set_variable`, and resizes
+// the thread pools. `resources` is the argument of ParseCallClass, or null for a row of metacomm.map.
+extern "C" int mc_python_apply_resources(const char* output_directory, const char* resources,
+                                         uint64_t unit_id,
+                                         void (*set_variable)(const char* name, const char* value)) {
+  return GuardApiCall([&] {
+    ResourceNeeds needs;
+    if (resources != nullptr) {
+      needs = ParseCallClass(Json::parse(resources)).needs;
+    } else {
+      for (const auto& [unit_class, units] : ReadRowClasses(output_directory, unit_id, unit_id + 1)) {
+        if (!units.empty()) needs = unit_class.needs;
+      }
+    }
+    needs.gpu_count.reset();  // It reserves none.
+    const JobDescription job = ReadJobOfRun(output_directory);
+    const uint32_t cores_per_worker = job.sites.at(job.origin_site).cores_per_worker;
+    Variables variables = ListResourceVariables(needs, cores_per_worker, GetHostName(), {}, 0);
+    for (const std::string& entry : ListThreadVariables(cores_per_worker, GetProcessVariables()))
+      variables.merge(ParseVariables(entry));
+    for (const auto& [name, value] : variables) set_variable(name.c_str(), value.c_str());
+    if (needs.core_count > 0) ResizeThreadPools(needs.core_count);
     return MC_SUCCESS;
   });
 }

@@ -13,8 +13,9 @@ namespace metacomm::python {
 class ScriptCheck {
  public:
   // Selects the saved unit of the call's row or, without `unit_id`, any saved row of a table.
+  // `thread_setting` is as in EnsembleDefinition.
   Reply Begin(const std::string& output_directory, const StoredCall& call, std::optional<uint64_t> unit_id,
-              uint64_t row_index);
+              uint64_t row_index, const std::string& thread_setting);
   // `output` has the argument of ParseResultType and the result, or nothing if the function has failed.
   Reply AddExecution(std::span<const mc_array> output);
 

@@ -12,6 +12,7 @@ ValueSample SampleLoggedResult(const TypePtr& type, ByteView packed, const Resul
   std::map<std::string, SharedBytes> values;
   std::set<std::string> omitted_names;
   for (const StoredField& field : ListStoredFields(*type, packed)) {
+    if (field.name.starts_with(kKeptFilePrefix)) continue;
     try {
       if (reader != nullptr) values[field.name] = ReadStoredField(field.reference, *reader).bytes;
     } catch (const BlobUnavailable& error) {
@@ -26,9 +27,9 @@ ValueSample SampleLoggedResult(const TypePtr& type, ByteView packed, const Resul
           *type, packed, [&](const StoredField& field) { return values.at(field.name); }, is_selected),
       decode_file);
   if (omitted_names.empty()) return sample;
-  // What is compared of a text depends on the result's other fields.
+  // Whether logs and words are compared depends on the result's other fields.
   for (const auto& [path, field] : sample) {
-    if (field.is_text) omitted_names.insert(path);
+    if (field.is_log || (field.is_text && field.values.empty())) omitted_names.insert(path);
   }
   for (const std::string& name : omitted_names) (sample[name] = {}).is_omitted = true;
   return sample;

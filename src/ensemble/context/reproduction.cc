@@ -73,6 +73,34 @@ bool IsZero(const ValueSample& sample, const std::string& path) {
   return !HasNonzeroNumber({{path, GetField(sample, path)}});
 }
 
+// Whether rounding to their last decimal digit, which is at most two steps apart, explains both values.
+bool DifferInLastDigit(double left, double right) {
+  // It covers the error of a decimal number in binary32.
+  constexpr double kMaxRepresentationError = 2e-7;
+  const double step_bound = std::abs(left - right) / kExplainedJumpCount * (1 - 1e-3);
+  if (step_bound <= kMaxRepresentationError * std::abs(left)) return true;
+  const double step = std::pow(10, std::ceil(std::log10(step_bound)));
+  return std::ranges::all_of(std::array{left, right}, [&](double value) {
+    return std::abs(std::remainder(value, step)) <= kMaxRepresentationError * std::abs(value);
+  });
+}
+
+// The other elements must be within `tolerance`.
+bool IsExplainedByDigits(const FieldSample& reference, FieldSample field, double tolerance) {
+  field.sketch.clear();
+  field.all_numbers.reset();
+  bool has_explained_element = false;
+  for (auto& [index, value] : field.values) {
+    const auto expected = reference.values.find(index);
+    if (expected == reference.values.end() || expected->second == value ||
+        !DifferInLastDigit(expected->second, value))
+      continue;
+    value = expected->second;
+    has_explained_element = true;
+  }
+  return has_explained_element && MeasureDifferences({{"", reference}}, {{"", field}}, tolerance).empty();
+}
+
 bool HasResidualName(const std::string& path) {
   return HasLabelPart(path, kResidualParts) ||
          (HasLabelPart(path, "mass volume vol") && HasLabelPart(path, "error err"));
@@ -193,7 +221,10 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
     const bool lacks_sensitivity =
         is_threshold || field.is_decoded ? !is_smooth : !has_effect && (scaling_count_ > 0 || !can_scale_);
     if (lacks_sensitivity &&
-        (difference <= kDifferenceWithoutSensitivity || HasResidualName(path) ||
+        ((difference <= kDifferenceWithoutSensitivity &&
+          (is_threshold ||
+           IsExplainedByDigits(GetField(reference_, path), GetField(stable_sample_, path), noise_limit))) ||
+         HasResidualName(path) ||
          magnitude <= std::min(kMaxResidualMagnitude, kMaxRelativeResidualMagnitude * max_magnitude)))
       continue;
     assessment.failing[path] = difference;
@@ -233,6 +264,16 @@ void Reproduction::End(const Assessment& assessment) {
                              ? FormatDifferences(assessment.varying)
                              : fmt::format("the bytes of {}", fmt::join(files, ", "));
   outcome_.is_inconclusive = true;
+  const auto is_binary = [&](const std::string& path) {
+    return !GetField(reference_, path).is_text || !GetField(first_sample_, path).is_text;
+  };
+  const auto is_compared = [&](const ValueSample::value_type& entry) {
+    const auto& [path, field] = entry;
+    return !field.values.empty() && !field.is_log && first_sample_.contains(path) &&
+           !IsMetadataLabel(path, !field.is_text);
+  };
+  outcome_.has_only_binary_fields =
+      std::ranges::any_of(files, is_binary) && std::ranges::none_of(reference_, is_compared);
 }
 
 void Reproduction::AddExecution(std::optional<ValueSample> sample, Duration duration) {

@@ -17,6 +17,8 @@ class Reproduction {
     std::string description;   // Of the differences that the unit's sensitivity does not explain.
     // The description names only files, or fields that change between executions.
     bool is_inconclusive = false;
+    // Binary files have other bytes, and no number of the result shows that the builds agree.
+    bool has_only_binary_fields = false;
   };
 
   Reproduction(ValueSample reference, double tolerance)

@@ -167,6 +167,31 @@ TEST(ValueSampleTest, EveryElementOfALargeFieldCounts) {
   EXPECT_NEAR(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0.01, 0.001);
 }
 
+TEST(ValueSampleTest, DryEdgeOfALargeGridNeitherIsNorHidesADifference) {
+  // Depths, and water levels.
+  for (const double offset : {0.0, 300.0}) {
+    const auto sample_grid = [&](size_t even_width, size_t odd_width, double error) {
+      std::vector<double> values(1'000'000, NAN);
+      for (size_t index = 0; index < values.size(); ++index) {
+        if (index % 1000 < (index / 1000 % 2 == 0 ? even_width : odd_width))
+          values[index] = offset + 1.2501 - static_cast<double>(index % 1000) / 400;
+      }
+      for (size_t index = 0; index < 20; ++index) values[712'000 + index] += error * (1 + offset);
+      return SampleFields({{"depth", values}});
+    };
+    const ValueSample reference = sample_grid(500, 490, 0);
+    EXPECT_EQ(MeasureDifferences(reference, sample_grid(490, 500, 0)).at("depth"), 0) << offset;
+    EXPECT_GT(MeasureDifferences(reference, sample_grid(490, 500, 100)).at("depth"), 0.3) << offset;
+  }
+}
+
+TEST(ValueSampleTest, FieldOfZerosAndNoDataValuesIsDry) {
+  const FieldCoverage coverage = MeasureCoverage(SampleFields(
+      {{"depth", {0, -9999, NAN, -DBL_MAX}}, {"elapsed", {1.5}}, {"peak", {0}}, {"rain", {0, 2}}}));
+  EXPECT_THAT(coverage.dry_fields, testing::ElementsAre("depth", "peak"));
+  EXPECT_THAT(coverage.informative_fields, testing::ElementsAre("rain"));
+}
+
 TEST(ValueSampleTest, TextHasTheNumbersThatAreWholeWords) {
   EXPECT_EQ(MeasureTextDifference("node017 /tmp/12 2027-01-08 13:41:33 peak=1.50\n",
                                   "node244 /tmp/98 2027-01-09 09:02:11 peak=+0.15D+01\n"),
@@ -309,6 +334,12 @@ TEST(ReproductionTest, RandomOutcomeThatRepeatsByChanceIsIgnored) {
 TEST(ReproductionTest, SmallDifferenceWithoutSensitivityDoesNotFail) {
   const Fields first = {{"peak", {10.6}}};
   EXPECT_EQ(Reproduce({{"peak", {10.5}}}, first, first, first).difference, 0);
+}
+
+TEST(ReproductionTest, DifferenceBeyondTheLastDigitFailsWithoutSensitivity) {
+  const Fields first = {{"peak", {10.56}}};
+  EXPECT_NEAR(Reproduce({{"peak", {10.5}}}, first, first, first).difference, 0.06 / 10.5, 1e-9);
+  EXPECT_GT(Reproduce({{"peak", {10.5}}}, first, first, std::nullopt).difference, 0);
 }
 
 TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
@@ -22,6 +23,10 @@ constexpr double kIgnoredUnpairedShare = 0.1;
 // Its multiples, as in a percentage, are finite too.
 constexpr double kMaxDifference = 1e300;
 constexpr size_t kSketchBucketCount = 4096;
+// In standard deviations of the sum, with random signs, of the elements that only one sample has.
+constexpr double kUnpairedDeviationCount = 4;
+// With fewer such elements in the subset, their magnitude is taken to be the field's largest.
+constexpr size_t kMinUnpairedSampleCount = 8;
 constexpr size_t kMaxListedFieldCount = 5;
 // A longer text without numbers is a log.
 constexpr size_t kMaxWordCount = 256, kMaxWordSize = 64;
@@ -81,9 +86,9 @@ void AddToSketch(std::vector<SketchBucket>& sketch, uint64_t index, double value
   uint64_t hash = (index ^ index >> 30) * 0xbf58476d1ce4e5b9;
   hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
   SketchBucket& bucket = sketch[(hash >> 32) % kSketchBucketCount];
-  const bool is_integer = IsInteger(value);
-  (is_integer ? bucket.integer_sum : bucket.fraction_sum) += hash >> 63 != 0 ? -value : value;
-  ++(is_integer ? bucket.integer_count : bucket.fraction_count);
+  (IsInteger(value) ? bucket.integer_sum : bucket.fraction_sum) += hash >> 63 != 0 ? -value : value;
+  ++bucket.element_count;
+  bucket.index_checksum ^= static_cast<uint32_t>(hash);
 }
 
 void AddElement(ElementSample& sample, uint64_t index, double value) {
@@ -121,6 +126,7 @@ class FieldSampler {
   }
 
   FieldSample sample;
+  bool has_words = false;
 
  private:
   void AddText(std::string_view text) {
@@ -137,6 +143,7 @@ class FieldSampler {
       AddElement(sample, element_count_++, value);
     };
     VisitText(text, add_number, [&](std::string_view word) {
+      has_words = true;
       if (sample.words && sample.words->size() == kMaxWordCount) sample.words.reset();
       if (sample.words) sample.words->emplace_back(word.substr(0, kMaxWordSize));
     });
@@ -188,17 +195,46 @@ bool HaveDifferentWords(const std::optional<std::vector<std::string>>& reference
   });
 }
 
-// A bucket is left out if one of its elements is missing in only one of the samples.
+// An estimate, from the subsets, of the elements that only one of two samples has.
+struct UnpairedElements {
+  double count = 0, max_magnitude = 0;
+};
+
+UnpairedElements EstimateUnpairedElements(const ElementSample& reference, const ElementSample& sample) {
+  const uint32_t halving_count = std::max(reference.halving_count, sample.halving_count);
+  size_t count = 0;
+  double unpaired_magnitude = 0, reference_magnitude = 0;
+  for (const auto& [own, other] : {std::pair(&reference, &sample), std::pair(&sample, &reference)}) {
+    for (const auto& [index, value] : own->values) {
+      if (IsExtreme(value)) continue;
+      if (own == &reference) reference_magnitude = std::max(reference_magnitude, std::abs(value));
+      if (!IsSampled(index, halving_count) || other->values.contains(index)) continue;
+      ++count;
+      unpaired_magnitude = std::max(unpaired_magnitude, std::abs(value));
+    }
+  }
+  return {std::ldexp(count, static_cast<int>(halving_count)),
+          count >= kMinUnpairedSampleCount ? unpaired_magnitude : reference_magnitude};
+}
+
+// Of a bucket's difference, the part counts that the elements which only one sample has cannot explain.
 double MeasureSketchDifference(const ElementSample& reference, const ElementSample& sample) {
-  if (reference.sketch.size() != sample.sketch.size()) return 0;
+  if (reference.sketch.empty() || reference.sketch.size() != sample.sketch.size()) return 0;
+  const UnpairedElements unpaired = EstimateUnpairedElements(reference, sample);
   RelativeDifference all_numbers, fractions;
   for (size_t index = 0; index < sample.sketch.size(); ++index) {
     const SketchBucket &left = reference.sketch[index], &right = sample.sketch[index];
-    const double left_sum = left.integer_sum + left.fraction_sum,
-                 right_sum = right.integer_sum + right.fraction_sum;
-    if (left.integer_count + left.fraction_count != right.integer_count + right.fraction_count) continue;
-    all_numbers.AddPair(left_sum, right_sum);
-    if (left.integer_sum == right.integer_sum) fractions.AddPair(left.fraction_sum, right.fraction_sum);
+    const double unpaired_count =
+        left.index_checksum == right.index_checksum && left.element_count == right.element_count
+            ? 0
+            : std::max({1.0, unpaired.count / kSketchBucketCount,
+                        std::abs(static_cast<double>(left.element_count) - right.element_count)});
+    const double allowance = kUnpairedDeviationCount * std::sqrt(unpaired_count) * unpaired.max_magnitude;
+    const auto add_sums = [&](RelativeDifference& difference, double left_sum, double right_sum) {
+      difference.AddPair(left_sum, left_sum + std::max(0.0, std::abs(right_sum - left_sum) - allowance));
+    };
+    add_sums(all_numbers, left.integer_sum + left.fraction_sum, right.integer_sum + right.fraction_sum);
+    if (left.integer_sum == right.integer_sum) add_sums(fractions, left.fraction_sum, right.fraction_sum);
   }
   return std::max(all_numbers.Compute(), fractions.Compute());
 }
@@ -235,6 +271,11 @@ double MeasureDifference(const FieldSample& reference, const FieldSample& sample
                                                              sample.all_numbers.value_or(sample)));
 }
 
+bool IsDryValue(double value) {
+  constexpr std::array kFillValues = {0., -99., -999., -9999., -99999.};
+  return IsExtreme(value) || std::ranges::count(kFillValues, value) > 0;
+}
+
 void AddDecodedArrays(const Type& type, ByteView packed, const ResultFileDecoder& decode_file,
                       ValueSample& sample) {
   size_t file_count = 0, array_count = 0;
@@ -244,7 +285,7 @@ void AddDecodedArrays(const Type& type, ByteView packed, const ResultFileDecoder
       file_names = SplitText(AsText(run.bytes), '\n');
       std::ranges::reverse(file_names);
     }
-    if (run.scalar.format().encoding != Encoding::kOpaque) return;
+    if (run.scalar.format().encoding != Encoding::kOpaque || run.path.starts_with(kKeptFilePrefix)) return;
     std::string file_name = run.path;
     if (run.path.ends_with(".contents") && !file_names.empty()) {
       file_name = file_names.back();
@@ -296,8 +337,9 @@ ValueSample SampleValues(const Type& type, ByteView packed, const ResultFileDeco
   if (type.fields().size() == 1 && type.fields()[0].attributes.contains(kPlainValueAttribute))
     return SampleValues(*type.fields()[0].type, packed, decode_file);
   std::map<std::string, FieldSampler> samplers;
-  VisitValues(type, packed,
-              [&](const ScalarRun& run) { samplers[run.path.empty() ? "result" : run.path].AddRun(run); });
+  VisitValues(type, packed, [&](const ScalarRun& run) {
+    if (!run.path.starts_with(kKeptFilePrefix)) samplers[run.path.empty() ? "result" : run.path].AddRun(run);
+  });
   const bool is_table_result = samplers.erase(std::string(kExecutableDigestField)) > 0;
   const auto is_log_file = [](const std::string& path) {
     return HasLabelPart(path, "log logs logfile err stderr");
@@ -311,7 +353,9 @@ ValueSample SampleValues(const Type& type, ByteView packed, const ResultFileDeco
   ValueSample sample;
   for (auto& [path, sampler] : samplers) {
     const bool is_standard_output = path == kStandardOutputField;
-    if (is_table_result && sampler.sample.is_text && (is_standard_output || is_log_file(path))) {
+    sampler.sample.is_log = is_table_result && sampler.sample.is_text &&
+                            (is_standard_output ? sampler.has_words : is_log_file(path));
+    if (sampler.sample.is_log) {
       if (has_numeric_field || (has_numeric_text && !is_standard_output)) sampler.sample.values.clear();
       if (samplers.size() > 1) sampler.sample.words.reset();
     }
@@ -327,6 +371,34 @@ bool HasNonzeroNumber(const ValueSample& sample) {
   return std::ranges::any_of(sample, [](const auto& field) {
     return std::ranges::any_of(field.second.values, [](const auto& entry) { return entry.second != 0; });
   });
+}
+
+bool FieldCoverage::Covers(const std::set<std::string>& fields) const {
+  return std::ranges::any_of(
+      informative_fields, [&](const std::string& path) { return fields.empty() || fields.contains(path); });
+}
+
+FieldCoverage MeasureCoverage(const ValueSample& sample) {
+  FieldCoverage coverage;
+  for (const bool is_log : {false, true}) {
+    for (const auto& [path, field] : sample) {
+      const bool is_numeric = !field.values.empty() || (!field.is_text && field.checksum == 0);
+      if (!is_numeric || field.is_omitted || field.is_log != is_log ||
+          (sample.size() > 1 && IsMetadataLabel(path, !field.is_text)))
+        continue;
+      const bool is_dry = std::ranges::all_of(field.values | std::views::values, IsDryValue) &&
+                          std::ranges::all_of(field.sketch, [](const SketchBucket& bucket) {
+                            return bucket.fraction_sum == 0;
+                          });
+      (is_dry ? coverage.dry_fields : coverage.informative_fields).insert(path);
+    }
+    if (!coverage.dry_fields.empty() || !coverage.informative_fields.empty()) break;
+  }
+  return coverage;
+}
+
+bool HasOmittedField(const ValueSample& sample) {
+  return std::ranges::any_of(sample | std::views::values, &FieldSample::is_omitted);
 }
 
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,

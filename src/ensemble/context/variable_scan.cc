@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/system/process_status.h"
 #include "base/text.h"
@@ -55,6 +56,23 @@ void VariableScan::ScanFile(const std::filesystem::path& path) {
   std::string code(std::min<uint64_t>(std::filesystem::file_size(path, error), kMaxScannedSize), '\0');
   std::ifstream(path).read(code.data(), static_cast<std::streamsize>(code.size()));
   ScanCode(code);
+}
+
+void VariableScan::ScanUsedFile(const std::filesystem::path& path) {
+  if (!path.native().ends_with(".py")) return ScanFile(path);
+  const auto has_part = [&](const char* part) { return path.native().find(part) != std::string::npos; };
+  // Python's own library, and this one.
+  if (has_part("-packages/") ? has_part("-packages/metacomm/") : has_part("/lib/python")) return;
+  std::ostringstream stream;
+  stream << std::ifstream(path).rdbuf();
+  const std::string code = stream.str();
+  std::erase_if(unfound_names_, [&](const std::string& name) {
+    if (code.find('"' + name + '"') == std::string::npos &&
+        code.find('\'' + name + '\'') == std::string::npos)
+      return false;
+    found_names_.insert(name);
+    return true;
+  });
 }
 
 void VariableScan::ScanContents(const std::filesystem::path& path, std::string_view contents) {

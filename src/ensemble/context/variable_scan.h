@@ -18,6 +18,8 @@ class VariableScan {
   void ScanCode(std::string_view code);
   // Ignores a file that cannot be read, that is no program or script, or that an installed package owns.
   void ScanFile(const std::filesystem::path& path);
+  // For a file that units have run. A Python module, also an installed one, is searched for quoted names.
+  void ScanUsedFile(const std::filesystem::path& path);
   // For a file that only members have, at the relative `path`.
   void ScanContents(const std::filesystem::path& path, std::string_view contents);
   // Its executable, its launch script, and the libraries below its working directory.

@@ -122,9 +122,9 @@ class ExperimentGuard {
       ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
   // A Pool's later calls may name any variable, so a restored value could be the wrong one.
-  EnvironmentChecker environments_{context_.job, log_.state(),
-                                   ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess,
-                                   !ensemble_.runs_python_calls};
+  EnvironmentChecker environments_{
+      context_.job, log_.state(), ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess,
+      !ensemble_.runs_python_calls, [this](VariableScan& scan) { files_.ScanUsedCode(scan); }};
   InputFileGuard files_;
   WorkingDirectoryIndex worker_directories_;
   MasterNode* node_ = nullptr;

@@ -69,6 +69,11 @@ void InputFileGuard::ReadLoggedRecords() {
   recovered_records_ = KeepStageFiles(revision - 1);
 }
 
+void InputFileGuard::ScanUsedCode(VariableScan& scan) const {
+  const std::filesystem::path directory = Observer::GetInstance().working_directory();
+  for (const std::string& path : used_code_paths_) scan.ScanUsedFile(directory / path);
+}
+
 void InputFileGuard::IndexRecord(const LoggedObservation& record) {
   if (HasMasterLeftOrigin() && record.site.empty())
     moved_files_.ApplyRecord(record, std::bind_front(&InputFileGuard::IsCommonMasterFile, this));
@@ -79,6 +84,13 @@ void InputFileGuard::ApplyLoggedRecord(LoggedObservation record) {
   std::vector<ObservedFile> uses = StageFileIndex::ExtractUses(record);
   monitor_.ApplyRecord(record);
   IndexRecord(record);
+  for (const ObservedFile& file : record.files) {
+    // Shared libraries and installed executables name the variables that each allocation sets.
+    const bool is_scanned = file.kind == ObservedFile::Kind::kModule
+                                ? file.path.ends_with(".py")
+                                : file.kind == ObservedFile::Kind::kProgram && !file.path.starts_with('/');
+    if (is_scanned && !record.site.empty()) used_code_paths_.insert(file.path);
+  }
   stage_files_.AddRecord(record, std::move(uses));
 }
 
@@ -302,6 +314,11 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
       MarkChangedStages(record);
       return {.differences = {*difference}, .is_accepted = acceptance_id_ != 0};
     }
+  }
+  if (const auto paths = stage_files_.MarkReplacedLibraries(record, uses); !paths.empty()) {
+    return {.differences = {fmt::format("library {} on host {}, which replaces one of that name",
+                                        paths.front(), record.host)},
+            .is_accepted = acceptance_id_ != 0};
   }
   // An edit is reported as such, although it also makes two sites differ.
   if (const auto [is_pending, refusal] = CompareSites(record);

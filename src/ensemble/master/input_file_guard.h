@@ -55,6 +55,9 @@ class InputFileGuard {
   // Takes the answer to that.
   Comparison CompareSiteInputs(SiteIndex site, const AdmissionRequest& request);
 
+  // Scans this host's version of the programs and Python modules that units of earlier masters have used.
+  void ScanUsedCode(VariableScan& scan) const;
+
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileComparator& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed.
@@ -97,6 +100,7 @@ class InputFileGuard {
   std::vector<LoggedObservation> recovered_records_;  // logged_inputs_ lacks them.
   MovedMasterFiles moved_files_;
   std::string removed_path_;
+  std::set<std::string> used_code_paths_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;
   uint32_t initial_files_revision_ = 0;

@@ -173,6 +173,7 @@ std::optional<JobState> MasterCore::CheckEnd() {
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
   if (!log_->ScrubRecords(*final_position_)) return std::nullopt;
   RefuseDisputedResults(log_->state().contexts, !ensemble_.stages.empty());
+  RefuseUncheckedResults(log_->state().contexts);
   return node_->GetFailedCount() == 0 || (source_ && source_->AllowsFailures()) ? JobState::kComplete
                                                                                 : JobState::kFailed;
 }

@@ -888,7 +888,7 @@ void FileRules::FinishOutput(const std::string& path, Output& output) {
     const FileState file = environment_.ReadState(path);
     const bool is_lock_file = locked_files_.contains(path) && file.size <= kMaxLockFileSize;
     if (file.stamp != output.initial_stamp && !is_lock_file) report_.has_side_effects = true;
-    report_.has_erased_file |= output.had_contents && file.size == 0 && !is_lock_file;
+    report_.has_erased_file |= output.had_contents && file.stamp != output.initial_stamp && !is_lock_file;
   }
   CheckConflict(path, output);
   if (!output.is_overwritten && !output.is_appended) return;

@@ -48,7 +48,10 @@ struct ContextResult {
   std::vector<std::string> output_paths;    // The execution's files of the kind kOutput.
   // It is no answer, but says that a failed execution of the context's task has erased a file.
   bool has_erased_file = false;
-  METACOMM_FIELDS(task_id, context_id, sample, input_files, activity, is_lost, output_paths, has_erased_file)
+  bool lacks_side_effects = false;  // The observer has seen the execution, and no side effect of it.
+  uint64_t needed_memory_size = 0;  // If not 0, the execution has exceeded its memory, and needs this much.
+  METACOMM_FIELDS(task_id, context_id, sample, input_files, activity, is_lost, output_paths, has_erased_file,
+                  lacks_side_effects, needed_memory_size)
 };
 
 }  // namespace metacomm

@@ -76,8 +76,8 @@ std::vector<ObservedFile> AttemptObservation::ListCheckedFiles() const {
   }
   std::erase_if(files, [&](const ObservedFile& file) {
     if (file.kind == Kind::kOutput) return !ensemble_.isolates_units;
-    return (file.kind != Kind::kData && file.kind != Kind::kProgram && file.kind != Kind::kTestedPath &&
-            !file.IsFullDigest()) ||
+    return (file.kind != Kind::kData && file.kind != Kind::kProgram && file.kind != Kind::kStaged &&
+            file.kind != Kind::kTestedPath && !file.IsFullDigest()) ||
            own_paths.contains(file.GetFilePath());
   });
   for (ObservedFile& file : files) {

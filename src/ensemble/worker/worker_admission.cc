@@ -47,12 +47,11 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
   return true;
 }
 
-void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample,
-                                 std::vector<ObservedFile> files) {
-  if (!task_ || task_->id != task_id) return;
+void WorkerAdmission::AnswerTask(ContextResult result, std::vector<ObservedFile> files) {
+  if (!task_ || task_->id != result.task_id) return;
   task_.reset();
-  if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
-  ContextResult result{task_id, context_id_, std::move(sample)};
+  if (result.sample) MaskName(*result.sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
+  result.context_id = context_id_;
   for (ObservedFile& file : files) {
     if (file.kind == ObservedFile::Kind::kOutput) {
       result.output_paths.push_back(file.path);

@@ -37,7 +37,8 @@ class WorkerAdmission {
   const std::optional<ContextTask>& task() const { return task_; }
   // A failed execution of the task has AttemptReport::has_erased_file.
   void ReportErasedFile();
-  void AnswerTask(uint64_t task_id, std::optional<ValueSample> sample, std::vector<ObservedFile> files = {});
+  // Adds the context and the `files` to `result`.
+  void AnswerTask(ContextResult result, std::vector<ObservedFile> files = {});
 
  private:
   WorkerEnvironment& environment_;

@@ -447,7 +447,7 @@ class WorkerProcess : private WorkerEnvironment {
     const ContextTask task = admission_.task().value();
     const std::optional<Bytes> input = MakeTaskInput(ensemble_, *input_type_, task);
     if (!input || shared_input_refusal_)
-      return loop_.RunInline([&] { admission_.AnswerTask(task.id, std::nullopt); });
+      return loop_.RunInline([&] { admission_.AnswerTask({.task_id = task.id}); });
     if (std::exchange(has_executed_, true) && task.stage != ReproductionStage::kFirst &&
         !ensemble_.isolates_units)
       return node_.BeginDrain();
@@ -473,6 +473,8 @@ class WorkerProcess : private WorkerEnvironment {
     observation_.KeepAttemptFiles();
     std::vector<ObservedFile> files = observation_.ListCheckedFiles();
     const bool has_erased_file = observation_.report() != nullptr && observation_.report()->has_erased_file;
+    const bool lacks_side_effects =
+        observation_.report() != nullptr && !observation_.report()->has_side_effects;
     const bool needs_restart =
         observation_.report() != nullptr && observation_.report()->keeps_redirected_file;
     std::optional<ValueSample> sample;
@@ -493,8 +495,19 @@ class WorkerProcess : private WorkerEnvironment {
     is_computing_ = false;
     node_.SetBusy(false);
     if (!sample && has_erased_file) loop_.RunInline([&] { admission_.ReportErasedFile(); });
+    // The unit's saved execution may have had more than its declared memory, for the same reason.
+    if (outcome.kind == ExecutionOutcome::Kind::kOutOfMemory && task.needs && task.needs->memory_size > 0 &&
+        task.needs->memory_size * task.needs->GetHostCount() < LoadHostResources().memory_size) {
+      loop_.RunInline([&] {
+        admission_.AnswerTask({.task_id = task.id, .needed_memory_size = 2 * task.needs->memory_size});
+      });
+    }
     if (!sample) return node_.BeginDrain();
-    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), std::move(files)); });
+    loop_.RunInline([&] {
+      admission_.AnswerTask(
+          {.task_id = task.id, .sample = std::move(sample), .lacks_side_effects = lacks_side_effects},
+          std::move(files));
+    });
     if (needs_restart) node_.BeginDrain();
   }
 

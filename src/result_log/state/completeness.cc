@@ -25,7 +25,7 @@ Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
     const ContextRecord& record = context.record;
     const RangeSet context_units = context.units.Intersect(required_units);
     const bool is_refused_resume = record.verdict == ContextVerdict::kFailed && record.is_resume;
-    if (record.verdict == ContextVerdict::kFailed && !context_units.empty()) {
+    if ((record.verdict == ContextVerdict::kFailed || record.IsUnchecked()) && !context_units.empty()) {
       completeness.disputed_units.Insert(context_units);
       completeness.context_warnings.push_back(
           fmt::format("{}. It has saved {} results", record.message, context_units.size()));

@@ -11,7 +11,7 @@ struct Completeness {
   RangeSet failed_units;
   RangeSet
       outdated_units;  // Saved by an earlier revision. A study has discarded those that a change concerns.
-  RangeSet disputed_units;  // Saved by a context that has failed its check.
+  RangeSet disputed_units;  // Saved by a context that has failed its check, or ended a round without it.
   uint64_t saved_count = 0;
   uint32_t revision = 1;
   // One sentence for each context that has failed, or whose results could not be confirmed.

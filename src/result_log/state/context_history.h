@@ -1,6 +1,8 @@
 // The contexts in which units have run, and whether they agree (docs/internals/contexts.md).
 #pragma once
 
+#include <cmath>
+
 #include "base/range_set.h"
 #include "base/serialization.h"
 
@@ -10,7 +12,7 @@ enum class ContextVerdict : uint8_t {
   kPending,
   kReference,
   kAgreed,     // It is identical to the reference, or has reproduced a result.
-  kUnchecked,  // Its units cannot be repeated.
+  kUnchecked,  // Only up to release 0.5.0. It becomes pending when a worker of it is admitted.
   kFailed,
 };
 
@@ -32,7 +34,7 @@ struct ContextRecord {
   // files. If that unit is saved, it counts among the context's results.
   // Release 0.3.0 has set this only for failed contexts.
   bool has_repeated_unit = false;
-  double difference = 0;  // As in Reproduction::Outcome.
+  double difference = 0;  // As in Reproduction::Outcome. See also IsUnchecked.
   Duration unit_time{};   // Of the reference.
   std::string message;    // Why it has failed, or what the user should know about its results.
   METACOMM_FIELDS(id, site, host, working_directory, environment, master_environment_id, epoch, verdict,
@@ -42,6 +44,8 @@ struct ContextRecord {
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;
   }
+  // Whether the latest round has ended without the check that its saved results need.
+  bool IsUnchecked() const { return verdict == ContextVerdict::kPending && std::isinf(difference); }
   std::optional<uint64_t> GetRepeatedUnit() const {
     if (verdict != ContextVerdict::kPending || !has_repeated_unit || !(difference < 0x1p53))
       return std::nullopt;

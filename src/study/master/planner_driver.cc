@@ -64,7 +64,11 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   const uint64_t min_capacity =
       std::ranges::min(input.survey.sites, {}, &PlannerSite::store_capacity).store_capacity;
   planner_.ApplySurvey(std::move(input.survey));
-  check_references_.Update(input.expects_checks, min_capacity);
+  if (input.stored_state) {
+    check_references_.RestoreRows(
+        ReadCheckRecord<std::vector<PinnedRow>>(*input.stored_state, kPinnedRowsRecordName));
+  }
+  check_references_.Update(input.expects_checks, min_capacity, input.replaceable_units);
 
   PlannerStepOutput output{planner_.PlanUnits(input.now), std::move(applied_commands)};
   if (input.stored_state) {
@@ -76,8 +80,7 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   for (; named_unit_count_ < planner_.unit_count(); ++named_unit_count_)
     output.new_members.push_back(planner_.FindMember(named_unit_count_));
   log_reader_.AddBlobReleases(output.plan.record.releases, output.releases);
-  output.checked_stages = check_references_.stages();
-  output.pinned_units = check_references_.ListPinnedUnits();
+  AddCheckReferences(input.expects_checks, output);
   output.is_finished = planner_.IsFinished();
   if (!output.is_finished) output.stop_reason = planner_.GetStopReason();
   // The search for final results visits every row, and changes nothing that MakeInput reads.
@@ -116,6 +119,17 @@ RangeSet PlannerDriver::ListUnitsWithoutBlobs() const {
     for (const auto& [site, unit_id] : log_reader_.GetStageResults(index).latest_units) units.Erase(unit_id);
   }
   return units;
+}
+
+void PlannerDriver::AddCheckReferences(bool expects_checks, PlannerStepOutput& output) {
+  output.checked_stages = check_references_.stages();
+  output.pinned_units = check_references_.ListPinnedUnits();
+  if (output.units_without_blobs) output.units_without_blobs->Erase(output.pinned_units);
+  if (expects_checks) output.pinned_rows = check_references_.ListRows();
+  check_references_.TakeNewUnits().ForEach([&](uint64_t unit_id) {
+    output.reference_classes[{ComputeDeclaredClass(planner_.FindMember(unit_id).value()).needs}].Insert(
+        unit_id);
+  });
 }
 
 UnitClass PlannerDriver::ResolveClass(MemberId member) {

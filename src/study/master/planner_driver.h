@@ -25,6 +25,7 @@ struct PlannerStepInput {
   std::optional<RowPriorities> priorities;  // If they have changed.
   std::set<uint32_t> side_effect_stages;
   bool expects_checks = false;  // A context may have to reproduce results.
+  RangeSet replaceable_units;   // As in CheckReferences::Update.
 };
 
 struct PlannerStepOutput {
@@ -37,7 +38,9 @@ struct PlannerStepOutput {
   std::optional<RangeSet> units_without_blobs;  // Only in the first step.
   std::vector<StageProgress> progress;          // Empty if it is not due.
   std::vector<CheckedStage> checked_stages;
-  RangeSet pinned_units;  // The release of their fields must wait.
+  RangeSet pinned_units;                              // The release of their fields must wait.
+  std::optional<std::vector<PinnedRow>> pinned_rows;  // For the log, if checks are expected.
+  UnitClasses reference_classes;  // Of the new references, which may be an earlier master's.
   bool is_finished = false;
   std::string stop_reason;
 };
@@ -64,6 +67,7 @@ class PlannerDriver {
   RangeSet ListUnitsWithoutBlobs() const;
   // Adds the final results and the progress, if they are due.
   void AddProgress(PlannerStepOutput& output);
+  void AddCheckReferences(bool expects_checks, PlannerStepOutput& output);
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
   void MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output);
 

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "ensemble/master/run_stopped.h"
+#include "result_log/state/completeness.h"
 #include "store/master_store.h"
 #include "study/summaries/summary_files.h"
 
@@ -72,6 +73,7 @@ std::optional<uint32_t> StudySource::FindUnitStage(uint64_t unit_id) const {
 void StudySource::DescribeSites(PlannerStepInput& input) {
   input.survey = adapter_.SurveySites(open_unit_count_, input.now);
   input.expects_checks = input.survey.sites.size() > 1 || master_.log.state().contexts.contexts().size() > 1;
+  input.replaceable_units = ReadCheckRecord<RangeSet>(master_.log.state(), kReplaceableRowsRecordName);
   for (size_t index = 0; index < input.survey.sites.size(); ++index) {
     const StoreUsage usage = master_.store.GetUsage(index);
     PlannerSite& site = input.survey.sites[index];
@@ -181,6 +183,10 @@ void StudySource::PruneStageUnits() {
 
 void StudySource::FinishStep(PlannerStepOutput output) {
   is_step_running_ = false;
+  // Before the plan, which may release their data.
+  if (output.pinned_rows) AppendCheckRecord(master_.log, kPinnedRowsRecordName, *output.pinned_rows);
+  for (const auto& [unit_class, units] : output.reference_classes)
+    master_.node.scheduler().SetUnitClass(units, unit_class);
   ApplyPlan(output);
   adapter_.ApplyPlacements(std::move(output.placements));
   PruneStageUnits();
@@ -232,6 +238,13 @@ void StudySource::AmendStatus(JobStatus& status) const {
       running_counts[index] += site.leases[LeaseState::kStarted].Intersect(stage_units_[index]).size();
   }
   AddStudyProgress(graph_, progress_, running_counts, status);
+}
+
+void StudySource::HandleEnd() {
+  // A later run checks those sites again.
+  if (!AssessCompleteness(master_.log.state()).disputed_units.empty()) return;
+  AppendCheckRecord(master_.log, kPinnedRowsRecordName, std::vector<PinnedRow>());
+  ReleaseBlobs({}, {});
 }
 
 void StudySource::WriteFinalFiles() const {

@@ -24,7 +24,7 @@ class StudySource final : public UnitSource {
   void AmendStatus(JobStatus& status) const override;
   const std::vector<CheckedStage>* GetCheckedStages() const override { return &checked_stages_; }
   std::optional<uint32_t> FindUnitStage(uint64_t unit_id) const override;
-  void HandleEnd() override { ReleaseBlobs({}, {}); }
+  void HandleEnd() override;
   void WriteFinalFiles() const override;
 
  private:

@@ -13,9 +13,6 @@
 
 namespace metacomm {
 
-// In a study, the result field with this prefix has the file of an array that a later stage reads.
-constexpr std::string_view kKeptFilePrefix = "metacomm_file_";
-
 // What a copy keeps of its source besides the contents. It is no part of a job's identity, since `cp -r`
 // changes it, and so only the functions named ...WithMetadata serialize it.
 struct FileMetadata {

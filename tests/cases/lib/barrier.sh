@@ -43,6 +43,16 @@ run_two_site_job() {
   wait_for_job
   ((exit_status <= 2)) || require_success "the run"
 }
+# waive_impossible_check ARGUMENT... follows the remedy if the job has ended because a site could not be checked. It resumes the
+# job with those arguments, and requires that no further result is needed.
+waive_impossible_check() {
+  ((exit_status == 2)) && grep -q 'was not checked.*result_tolerance = inf' stderr || return 0
+  local saved_count
+  saved_count=$(count_saved_rows out)
+  sed -i '1i result_tolerance = inf' sites.toml
+  resume_job $hang_timeout "$@"
+  (($(count_saved_rows out) == saved_count)) || report_failure "only $saved_count results were saved before the waiver"
+}
 # run_job_with_site_files PATTERNS ARGUMENT... is run_two_site_job with those words in `site_files`. Before that, it requires
 # that the job without this line is refused, and that no result of the second site is saved.
 run_job_with_site_files() {

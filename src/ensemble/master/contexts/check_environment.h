@@ -36,8 +36,8 @@ class CheckEnvironment {
   virtual bool HasSeveralVersions(const std::string& site, std::span<const ObservedFile> files) const = 0;
   // Returns those of `units` of which one node fits a host of the site.
   virtual RangeSet SelectFittingUnits(const std::string& /*site*/, RangeSet units) const { return units; }
-  // Selects one of the saved `units`. Ends in ContextChecker::HandleReference.
-  virtual void LoadReference(const RangeSet& units) = 0;
+  // Selects one of the saved `units`, as ReadReference does. Ends in ContextChecker::HandleReference.
+  virtual void LoadReference(const RangeSet& units, const std::set<std::string>& sought_fields) = 0;
   // Ends in ContextChecker::HandleReference, without a sample.
   virtual void LoadInput(uint64_t unit_id) = 0;
   virtual void SendTask(SiteIndex site, const ContextTask& task) = 0;

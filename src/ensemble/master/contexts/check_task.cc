@@ -78,6 +78,11 @@ bool CheckTask::Advance(const Needs& needs) {
   return now < deadline + (is_in_progress ? kHangTimeoutFactor * stage_timeout : 0s);
 }
 
+bool CheckTask::HasLostDispatcher() const {
+  const std::optional<SiteIndex> site = registry_.FindConnectedSite(executor_id());
+  return site && session_ && registry_.environment().GetSiteView(*site).session != session_;
+}
+
 bool CheckTask::TakeResult(const ContextResult& result) {
   if (message_.id != result.task_id) return false;
   message_.id = 0;

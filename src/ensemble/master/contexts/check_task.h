@@ -24,11 +24,14 @@ class CheckTask {
   uint64_t unit_id() const { return message_.unit_id; }
   uint32_t executor_id() const { return message_.context_id; }
   bool IsAwaitingResult() const { return message_.id != 0; }
+  // Whether the site has another dispatcher than the one that got the execution.
+  bool HasLostDispatcher() const;
   Duration GetStageDuration() const { return registry_.progress().now - stage_start_time_; }
 
   // These define the next execution, while no result is awaited.
   void SetExecutor(uint32_t context_id) { message_.context_id = context_id; }
   void SetStage(ReproductionStage stage, double scale_factor);
+  void RaiseMemory(uint64_t memory_size) { message_.needs = {.memory_size = memory_size}; }
 
   // Sends the execution if that is due. Returns false once it has timed out.
   bool Advance(const Needs& needs);

@@ -1,8 +1,5 @@
 #include "ensemble/master/contexts/context_checker.h"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -15,8 +12,6 @@
 namespace metacomm {
 namespace {
 
-// Bounds the cost of a variable that differs for every worker.
-constexpr size_t kMaxNewContextsPerSite = 64;
 constexpr Duration kUpdateInterval = 20ms;
 
 using enum ContextVerdict;
@@ -48,47 +43,17 @@ const ContextCheck* ContextChecker::FindCheck(uint32_t context_id) const {
   return check != checks_.end() ? &check->second : nullptr;
 }
 
-bool ContextChecker::ExceedsContextLimit(const std::string& site_name, const Fingerprint& environment) {
-  std::vector<const ContextRecord*> records;
-  for (const auto& [id, context] : registry_.contexts()) {
-    if (context.record.site == site_name && context.record.epoch == registry_.epoch())
-      records.push_back(&context.record);
-  }
-  // A failure shows that such a variable may change results.
-  if (records.size() < kMaxNewContextsPerSite ||
-      std::ranges::count(records, kFailed, &ContextRecord::verdict) > 0)
-    return false;
-  std::map<std::string, std::set<std::string>> digests;  // By variable. That of an unset one is empty.
-  for (const auto& [name, digest] : environment) digests.try_emplace(name);
-  for (const ContextRecord* record : records) {
-    for (const auto& [name, digest] : record->environment) digests.try_emplace(name);
-  }
-  std::vector<std::string> varying_names;
-  for (auto& [name, known_digests] : digests) {
-    const auto get_digest = [&name = name](const Fingerprint& variables) {
-      return variables.contains(name) ? variables.at(name) : std::string();
-    };
-    for (const ContextRecord* record : records) known_digests.insert(get_digest(record->environment));
-    if (known_digests.contains(get_digest(environment))) continue;
-    if (known_digests.size() < kMaxNewContextsPerSite / 2) return false;
-    varying_names.push_back(name);
-  }
-  limit_warning_ =
-      fmt::format("site {} has workers with over {} values of {}, and the further ones were not checked",
-                  site_name, kMaxNewContextsPerSite,
-                  varying_names.empty() ? "their variables" : fmt::to_string(fmt::join(varying_names, ", ")));
-  return true;
-}
-
 std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const AdmissionRequest& request) {
   const std::string& site_name = registry_.job().sites.at(site).name;
   const uint32_t id = ComputeContextId(site_name, request.environment);
-  registry_.SetRunning(id, true);
+  registry_.SetRunning(id);
   const auto* known = registry_.FindContext(id);
   if (known != nullptr && known->record.verdict != kFailed) {
     ContextRecord record = known->record;
-    if (std::exchange(record.master_environment_id, registry_.master_environment_id()) !=
-        registry_.master_environment_id())
+    record.master_environment_id = registry_.master_environment_id();
+    if (record.verdict == kUnchecked) record.verdict = kPending;
+    if (record.master_environment_id != known->record.master_environment_id ||
+        record.verdict != known->record.verdict)
       registry_.AppendRecord(record);
     return std::nullopt;
   }
@@ -97,7 +62,6 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
   auto site_records = registry_.contexts() | std::views::values |
                       std::views::transform(&ContextHistory::Context::record) |
                       std::views::filter([&](const ContextRecord& other) { return other.site == site_name; });
-  if (known == nullptr && ExceedsContextLimit(site_name, request.environment)) return std::nullopt;
   const bool follows_reference = std::ranges::any_of(site_records, [&](const ContextRecord& other) {
     return other.epoch < registry_.epoch() && (other.verdict == kReference || other.is_resume);
   });
@@ -123,7 +87,7 @@ BatchDecision ContextChecker::CheckBatch(const ResultBatch& batch) {
   if (context == nullptr) return BatchDecision::kAppend;
   if (const Generation* launch = state().FindLaunchGeneration();
       launch != nullptr && batch.generation >= launch->record.id)
-    registry_.SetRunning(batch.context_id, true);
+    registry_.SetRunning(batch.context_id);
   if (!context->record.AwaitsVerdict() || !registry_.CanCompareResults() ||
       state().SelectStaleUnits(batch) == batch.units)
     return BatchDecision::kAppend;
@@ -134,17 +98,14 @@ BatchDecision ContextChecker::CheckBatch(const ResultBatch& batch) {
              : BatchDecision::kHold;
 }
 
-bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context, uint64_t unit_id) {
+bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context, const ResultBatch& batch) {
   const ContextRecord& record = context.record;
-  const ContextCheck* check = FindCheck(record.id);
   if (record.verdict != kPending || record.has_changed_files ||
-      std::isinf(registry_.job().result_tolerance) || (check != nullptr && check->HasTriedEnoughUnits()))
-    return false;
-  if (services_.stages != nullptr ? !GetCheck(record.id).NeedsHeldRow(unit_id)
-                                  : !registry_.NeedsUnsavedUnit(record))
+      std::isinf(registry_.job().result_tolerance) || !registry_.FindSite(record) ||
+      !GetCheck(record.id).NeedsHeldUnit(batch))
     return false;
   if (!SelectReferenceUnits(state()).empty())
-    return (!record.is_resume || registry_.FindPeer(record) != nullptr) &&
+    return (!record.is_resume || registry_.FindPeer(record) != nullptr || registry_.MayGetPeer()) &&
            !CompareWithTrusted(registry_, record).empty();
   // The reference has yet to be selected.
   const SiteDescription& origin_site = registry_.job().sites[registry_.job().origin_site];
@@ -163,7 +124,8 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context, uint6
 
 BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
   return held_units_.CheckBatch(
-      batch, [&](const auto& context) { return NeedsHeldUnit(context, batch.units.front()); });
+      batch, [&](const auto& context) { return NeedsHeldUnit(context, batch); },
+      services_.study.find_unit_stage);
 }
 
 bool ContextChecker::PrecedesFileCheck(const ResultBatch& batch) const {
@@ -197,7 +159,7 @@ void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathC
     const bool is_revocable =
         record.IsTrusted() ||
         (record.verdict == kPending &&
-         (change.is_replacement || (!record.has_changed_files && !registry_.GetCheckedStages(id).empty())));
+         (change.is_replacement || (!record.has_changed_files && registry_.HasAgreements(id))));
     if (record.site == registry_.job().sites.at(site).name && is_revocable && record.epoch < end_epoch)
       GetCheck(id).RevokeTrust(change);
   }
@@ -205,11 +167,12 @@ void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathC
 
 void ContextChecker::HandleReference(std::optional<CheckedUnit> unit) {
   if (const auto request = loader_.HandleLoadedUnit(unit))
-    GetCheck(request->context_id).HandlePeerUnit(request->unit_id, std::move(unit));
+    GetCheck(request->context_id).HandleLoadedUnit(*request, std::move(unit));
 }
 
 void ContextChecker::HandleResult(const ContextResult& result) {
   if (result.activity) {
+    registry_.HandleActivity(result.context_id, *result.activity);
     bool has_own_task = false;
     for (auto& [id, check] : checks_)
       has_own_task |= check.HandleActivity(result.context_id, *result.activity);
@@ -266,7 +229,7 @@ bool ContextChecker::IsAwaitingWorker() {
 }
 
 std::string ContextChecker::GetResumeWarning() const {
-  if (!worker_deadline_ || !IsNewEnvironment()) return limit_warning_;
+  if (!worker_deadline_ || !IsNewEnvironment()) return "";
   return "the results were saved with other environment variables, and no unit was computed again to compare";
 }
 
@@ -274,6 +237,16 @@ void ContextChecker::RecordUnitTime(ContextRecord record) {
   const SiteIndex site = registry_.FindSite(record).value_or(registry_.job().origin_site);
   record.unit_time = registry_.environment().GetSiteView(site).unit_time;
   if (record.unit_time > 0s) registry_.AppendRecord(record);
+}
+
+void ContextChecker::RecordReplaceableRows() {
+  if (services_.study.stages == nullptr) return;
+  RangeSet used_units, useless_units, rows;
+  for (const auto& [id, check] : checks_) check.ListUnits(used_units, useless_units);
+  for (const CheckedStage& stage : *services_.study.stages) {
+    for (const auto& [unit_id, row] : stage.repeatable_rows) rows.Insert(unit_id);
+  }
+  registry_.RecordReplaceableRows(rows.Intersect(useless_units).Subtract(used_units));
 }
 
 bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, TimePoint now) {
@@ -304,6 +277,7 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     if (context.record.verdict == kReference && context.record.unit_time == 0s)
       RecordUnitTime(context.record);
   }
+  RecordReplaceableRows();
   return must_wait || registry_.is_master_ending();
 }
 

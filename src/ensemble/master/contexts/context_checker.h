@@ -16,9 +16,10 @@ class ContextChecker {
   ContextChecker(const ContextChecker&) = delete;
 
   // Of a study, or null. They must outlive this object's use.
-  void SetStages(const std::vector<CheckedStage>* stages, ContextCheck::StageServices services) {
-    services_.stages = stages;
-    services_.stage_services = std::move(services);
+  void SetStages(const std::vector<CheckedStage>* stages, StageServices services) {
+    services_.study = std::move(services);
+    services_.study.stages = stages;
+    if (stages == nullptr) services_.study.find_unit_stage = nullptr;
   }
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
@@ -51,11 +52,10 @@ class ContextChecker {
   const LogState& state() const { return registry_.state(); }
   ContextCheck& GetCheck(uint32_t context_id);
   const ContextCheck* FindCheck(uint32_t context_id) const;
-  // Whether the site has too many new contexts to record one that differs only in a variable of each worker.
-  bool ExceedsContextLimit(const std::string& site_name, const Fingerprint& environment);
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
-  bool NeedsHeldUnit(const ContextHistory::Context& context, uint64_t unit_id);
+  bool NeedsHeldUnit(const ContextHistory::Context& context, const ResultBatch& batch);
+  void RecordReplaceableRows();
   void SelectReferenceContext(bool has_round_ended);
   void RecordUnitTime(ContextRecord record);
   bool IsNewEnvironment() const;
@@ -67,7 +67,6 @@ class ContextChecker {
   ContextCheck::Services services_;
   std::map<uint32_t, ContextCheck> checks_;  // By context id.
   uint32_t checked_revision_;
-  std::string limit_warning_;  // From ExceedsContextLimit.
   TimePoint next_update_time_;
   std::optional<TimePoint> worker_deadline_;
 };

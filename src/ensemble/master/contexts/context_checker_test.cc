@@ -1,5 +1,6 @@
 #include "ensemble/master/contexts/context_checker.h"
 
+#include <bit>
 #include <random>
 
 #include "ensemble/context/environment.h"
@@ -27,7 +28,8 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
     job_.sites = {{.name = "home", .worker_count = 2}, {.name = "away", .worker_count = 2}};
     StartMaster();
     // The checker parses the type of a held result.
-    GetLog().AppendType(kTestTypeId, SerializeType(*Type::MakeScalar(CType::kDouble, Abi{})));
+    GetLog().AppendType(
+        kTestTypeId, SerializeType(*Type::MakeRecord({{"flow", Type::MakeScalar(CType::kDouble, Abi{})}})));
     AppendTestJob(GetLog(), kUnitCount);
     StartChecker("1");
   }
@@ -35,6 +37,12 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
   void StartChecker(const std::string& value) {
     checker_.emplace(job_, GetLog(), static_cast<CheckEnvironment&>(*this), site_files_,
                      ComputeContextId("", {{"$SCALE", value}}));
+    if (stages_.empty()) return;
+    checker_->SetStages(&stages_, {[this](uint64_t unit_id) { return unit_id % stages_.size(); },
+                                   [this](uint32_t) { return site_view_.has_side_effects; }});
+  }
+  ValueSample ComputeSample(uint64_t unit_id, bool is_biased) const {
+    return MakeSample(dry_units_.Contains(unit_id) ? 0 : is_biased ? 150 : 100);
   }
   void RestartMaster(const std::string& value = "1") {
     cluster_.RunUntilIdle();
@@ -52,8 +60,10 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
   bool Admit(SiteIndex site, const std::string& value) {
     return !checker_->AdmitContext(site, {.environment = {{"$SCALE", value}}});
   }
-  RangeSet Save(SiteIndex site, const std::string& value, const RangeSet& units, uint64_t generation = 0) {
+  RangeSet Save(SiteIndex site, const std::string& value, const RangeSet& units, uint64_t generation = 0,
+                std::optional<double> flow = std::nullopt) {
     ResultBatch batch = MakeTestBatch(units, 1, 8);
+    if (flow) batch.payload = SharedBytes::Copy(std::bit_cast<std::array<uint8_t, sizeof(double)>>(*flow));
     batch.site = site;
     batch.context_id = ComputeContextId(job_.sites[site].name, {{"$SCALE", value}});
     batch.generation = generation;
@@ -87,6 +97,7 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
     Save(kHome, "1", {0, 5});
     Update();
     Relaunch("2");
+    gone_context_ids_.insert(ComputeContextId("home", {{"$SCALE", "1"}}));
     Admit(kHome, "2");
   }
   uint32_t GetRevision() { return GetLog().state().generations.GetRevision(); }
@@ -103,6 +114,9 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
   BatchDecision decision_{};                                // Of the latest Save.
   std::optional<bool> is_restart_;                          // Set by EndMaster.
   TimePoint now_;
+  RangeSet dry_units_, biased_units_;
+  std::vector<CheckedStage> stages_;  // Unit ids alternate between them. Empty unless the job is a study.
+  std::set<uint32_t> gone_context_ids_;
   bool is_pool_ = false, has_changed_file_ = false;
 
  private:
@@ -112,13 +126,19 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
   bool HasSeveralVersions(const std::string&, std::span<const ObservedFile>) const override {
     return has_changed_file_;
   }
-  void LoadReference(const RangeSet& units) override {
-    checker_->HandleReference({{units.front(), {}, MakeSample(100)}});
+  void LoadReference(const RangeSet& units, const std::set<std::string>& sought_fields) override {
+    const RangeSet informative_units = units.Subtract(dry_units_);
+    if (informative_units.empty() && !sought_fields.empty()) return checker_->HandleReference(std::nullopt);
+    const uint64_t unit_id = (informative_units.empty() ? units : informative_units).front();
+    checker_->HandleReference(
+        {{unit_id, {}, ComputeSample(unit_id, biased_units_.Contains(unit_id)), kHome}});
   }
   void LoadInput(uint64_t unit_id) override { checker_->HandleReference({{unit_id}}); }
   void SendTask(SiteIndex site, const ContextTask& task) override {
     if (task.is_probe)
-      return checker_->HandleResult({.context_id = task.context_id, .activity = activities_[site]});
+      return checker_->HandleResult(
+          {.context_id = task.context_id,
+           .activity = gone_context_ids_.contains(task.context_id) ? ContextActivity() : activities_[site]});
     task_ = task.stage != ReproductionStage::kEnded ? std::optional(task) : std::nullopt;
     if (task_) executions_.emplace_back(site, task.unit_id);
   }
@@ -521,14 +541,26 @@ TEST_F(ContextCheckerTest, SiteThatComputesEveryUnitIsNotHeld) {
   EXPECT_EQ(Save(kAway, "2", {0, 1}), RangeSet(0, 1));
 }
 
-TEST_F(ContextCheckerTest, ResumeRepeatsNoSavedUnitWithSideEffects) {
+TEST_F(ContextCheckerTest, ResumeWithSideEffectsRepeatsNoSavedUnitAndIsRefused) {
   site_view_.has_side_effects = true;
+  StartResume();
+  Update();
+  EXPECT_TRUE(Save(kHome, "2", {10, 12}).empty());
+  Update();
+  EXPECT_EQ(is_restart_, false);
+  EXPECT_THAT(executions_, ElementsAre());
+}
+
+TEST_F(ContextCheckerTest, ResumeWithSideEffectsAndAnotherLiveVariableRepeatsNoSavedUnit) {
+  site_view_.has_side_effects = true;
+  job_.live_variables = {"SCALE"};
   StartResume();
   Update();
   EXPECT_EQ(Save(kHome, "2", {10, 12}), RangeSet(10, 12));
   EXPECT_FALSE(Update(true));
   EXPECT_THAT(executions_, ElementsAre());
   EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("outside their private directories")));
+  EXPECT_TRUE(Assess().disputed_units.empty());
 }
 
 TEST_F(ContextCheckerTest, SiteThatCannotRunTheSavedUnitIsComparedByOneOfItsOwn) {
@@ -553,6 +585,120 @@ TEST_F(ContextCheckerTest, SiteIsCheckedAgainstTheReferenceThatFollowsARetryOfAl
   Save(kAway, "2", {5, 10}, GetGeneration());
   AnswerTasks(109);
   EXPECT_EQ(Assess().disputed_units, RangeSet(5, 10));
+}
+
+TEST_F(ContextCheckerTest, AgreementOnADryUnitIsNoVerdict) {
+  dry_units_ = {0, 10};
+  StartBothSites("2");
+  EXPECT_EQ(AnswerTasks(0), 1);
+  RestartMaster();
+  Save(kHome, "1", {10, 20});
+  AnswerTasks(150);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+}
+
+TEST_F(ContextCheckerTest, DryUnitSufficesIfAllAreDry) {
+  dry_units_ = {0, kUnitCount};
+  StartBothSites("2");
+  EXPECT_EQ(AnswerTasks(0), 1);
+  Save(kHome, "1", {10, kUnitCount});
+  for (int step = 0; Update(true); ++step) ASSERT_LT(step, 5);
+  EXPECT_EQ(executions_.size(), 1U);
+  EXPECT_TRUE(
+      GetLog().state().contexts.FindContext(ComputeContextId("away", {{"$SCALE", "2"}}))->record.IsTrusted());
+}
+
+TEST_F(ContextCheckerTest, UncheckedResultsAreRefusedUntilTheyAreCheckedOrAccepted) {
+  activities_ = {{false, true}, {false, true}};
+  StartBothSites("2");
+  while (Update(true)) now_ += 1s;
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+  EXPECT_NO_THROW(RefuseDisputedResults(GetLog().state().contexts));
+  EXPECT_THAT([&] { RefuseUncheckedResults(GetLog().state().contexts); },
+              ThrowsWithText("result_tolerance = inf"));
+  ApplyTolerance(GetLog(), 1e9);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+  activities_ = {{true, false}, {true, false}};
+  Relaunch();
+  EXPECT_EQ(AnswerTasks(100), 1);
+  EXPECT_TRUE(Assess().disputed_units.empty());
+}
+
+TEST_F(ContextCheckerTest, CheckGetsMoreMemoryIfItHasExceededTheDeclaredSize) {
+  StartBothSites("2");
+  Update();
+  checker_->HandleResult(
+      {.task_id = task_.value().id, .context_id = task_.value().context_id, .needed_memory_size = 4096});
+  Update();
+  EXPECT_EQ(task_.value().needs.value().memory_size, 4096U);
+  EXPECT_EQ(AnswerTasks(100), 1);
+}
+
+class SeededContextCheckerTest : public ContextCheckerTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededContextCheckerTest, testing::Range(0U, 200U));
+
+// Tables and studies, with dry units or with side effects. Until two thirds of the units are saved,
+// executions fail, answers are lost and the master restarts. The second site may then lose its workers.
+TEST_P(SeededContextCheckerTest, DifferingSiteIsAlwaysRefusedAndAnEqualOneNever) {
+  const uint32_t seed = GetParam();
+  std::mt19937 random(seed / 2);
+  const bool is_biased = seed % 2 == 1;
+  site_view_.has_side_effects = random() % 3 == 0;
+  dry_units_ = {0, site_view_.has_side_effects ? 0 : random() % 3 * 30};
+  stages_ = random() % 2 == 0 ? std::vector<CheckedStage>{{"a"}, {"b"}} : std::vector<CheckedStage>();
+  const bool loses_site = !site_view_.has_side_effects && random() % 3 == 0;
+  const uint32_t restart_interval = 2 + random() % 60, failure_percentage = random() % 3 * 50;
+  const std::vector<std::string> values = {"1", "2"};
+  const uint32_t away_id = ComputeContextId("away", {{"$SCALE", values[kAway]}});
+  StartChecker("1");
+  Admit(kHome, values[kHome]);
+  Admit(kAway, values[kAway]);
+  std::map<uint64_t, std::pair<SiteIndex, uint64_t>> unsaved_results;  // With their generation.
+  const auto has_failed = [&] {
+    return GetLog().state().contexts.FindContext(away_id)->record.verdict == ContextVerdict::kFailed;
+  };
+  for (int step = 0; !has_failed(); ++step, now_ += 300ms) {
+    ASSERT_LT(step, 3000);
+    const RangeSet missing_units = Assess().missing_units;
+    const bool has_faults = missing_units.size() > kUnitCount / 3;
+    if (loses_site && !has_faults) gone_context_ids_.insert(away_id);
+    RangeSet open_units = missing_units;
+    for (const auto& [unit_id, result] : unsaved_results) open_units.Erase(unit_id);
+    if (!open_units.empty()) {
+      const bool is_away = random() % 2 == 0 && !gone_context_ids_.contains(away_id);
+      unsaved_results[open_units.front()] = {is_away ? kAway : kHome, GetGeneration()};
+    }
+    std::erase_if(unsaved_results, [&](const auto& entry) {
+      const auto& [unit_id, result] = entry;
+      const SiteIndex site = result.first;
+      const double flow = ComputeSample(unit_id, is_biased && site == kAway).at("flow").values.at(0);
+      if (Save(site, values[site], RangeSet::Of(unit_id), result.second, flow).empty())
+        return decision_ != BatchDecision::kHold;
+      if (is_biased && site == kAway) biased_units_.Insert(unit_id);
+      if (!stages_.empty()) {
+        stages_[unit_id % 2].latest_units[site] = unit_id;
+        stages_[unit_id % 2].repeatable_rows[unit_id] = unit_id / 2;
+      }
+      return true;
+    });
+    if (has_faults && random() % restart_interval == 0) {
+      task_.reset();
+      RestartMaster();
+    }
+    if (!Update(missing_units.empty()) && missing_units.empty()) break;
+    if (!task_ || gone_context_ids_.contains(task_->context_id) || random() % 2 == 0) continue;
+    const ContextTask task = *std::exchange(task_, std::nullopt);
+    if (has_faults && !task.is_exclusive && random() % 10 == 0) continue;
+    const bool fails = has_faults && random() % 100 < failure_percentage;
+    checker_->HandleResult(
+        {task.id, task.context_id,
+         fails ? std::nullopt
+               : std::optional(ComputeSample(task.unit_id, is_biased && task.context_id == away_id))});
+  }
+  // A site that has saved only dry units has saved no wrong one.
+  if (!is_biased || !biased_units_.Subtract(dry_units_).empty())
+    ASSERT_EQ(has_failed() || !Assess().disputed_units.empty(), is_biased)
+        << testing::PrintToString(Assess().context_warnings);
 }
 
 }  // namespace

@@ -6,10 +6,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ensemble/context/environment.h"
+
 namespace metacomm {
 namespace {
 
 constexpr size_t kMaxListedComponentCount = 12;
+// A variable may differ for each of thousands of workers.
+constexpr size_t kMaxUnequalContextCount = 8;
 
 std::vector<std::string> ListCodeDifferences(const LogState& state, const std::string& trusted_site,
                                              const std::string& site, bool shares_files) {
@@ -54,10 +58,17 @@ std::vector<std::string> ListContextDifferences(const ContextRegistry& registry,
 std::vector<std::string> CompareWithTrusted(const ContextRegistry& registry, const ContextRecord& record) {
   if (record.has_changed_files) return {"the files that units find"};
   std::optional<std::vector<std::string>> fewest;
+  const auto get_distance = [&](const std::vector<std::string>& differences) {
+    return std::pair(!differences.empty() && !AreLiveVariables(registry.job(), differences),
+                     differences.size());
+  };
+  std::map<std::string, size_t> counts;  // By site.
   for (const auto& [id, other] : registry.contexts()) {
-    if (!other.record.IsTrusted()) continue;
+    if (!other.record.IsTrusted() || (++counts[other.record.site] > kMaxUnequalContextCount &&
+                                      other.record.environment != record.environment))
+      continue;
     auto differences = ListContextDifferences(registry, other.record, record);
-    if (!fewest || differences.size() < fewest->size()) fewest = std::move(differences);
+    if (!fewest || get_distance(differences) < get_distance(*fewest)) fewest = std::move(differences);
   }
   // A trial of `preflight` is resumed only if the results differ. The files of a context that has failed are
   // unknown while its batches are held.
@@ -67,6 +78,12 @@ std::vector<std::string> CompareWithTrusted(const ContextRegistry& registry, con
 }
 
 bool IsVariableDifference(const std::string& difference) { return difference.starts_with('$'); }
+
+bool AreLiveVariables(const JobDescription& job, std::span<const std::string> differences) {
+  return !differences.empty() && std::ranges::all_of(differences, [&](const std::string& difference) {
+    return IsVariableDifference(difference) && MatchesVariable(job.live_variables, difference.substr(1));
+  });
+}
 
 std::string DescribeContext(const ContextRecord& record, const std::string& predicate,
                             std::span<const std::string> differences) {

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "ensemble/master/contexts/checked_stage.h"
 #include "ensemble/master/contexts/reference_units.h"
 
 namespace metacomm {
 namespace {
 
-constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeInterval = 1s, kPeerStartTimeout = 60s;
 
 using enum ContextVerdict;
 
@@ -53,45 +54,110 @@ void ContextRegistry::AttributeSavedUnit(uint32_t context_id, uint64_t unit_id) 
   repeated_units_.erase(context_id);
 }
 
-ContextRegistry::StageRemarks ContextRegistry::GetCheckedStages(uint32_t context_id) const {
+const Fingerprint& ContextRegistry::GetAgreementEntries(uint32_t context_id) const {
+  static const Fingerprint kNoEntries;
   const auto record = state().fingerprints.find(GetStageRecordName(context_id));
   return record != state().fingerprints.end() && record->second.revision == state().generations.GetRevision()
              ? record->second.components
-             : StageRemarks();
+             : kNoEntries;
 }
 
-void ContextRegistry::RecordCheckedStages(uint32_t context_id, StageRemarks stages) {
-  if (stages != GetCheckedStages(context_id))
+void ContextRegistry::RecordAgreementEntries(uint32_t context_id, Fingerprint entries) {
+  if (entries != GetAgreementEntries(context_id))
     log_.AppendFingerprint(
-        {GetStageRecordName(context_id), state().generations.GetRevision(), 0, std::move(stages)});
+        {GetStageRecordName(context_id), state().generations.GetRevision(), 0, std::move(entries)});
 }
 
-void ContextRegistry::SetRunning(uint32_t context_id, bool is_running) {
-  if (is_running) {
-    running_context_ids_.insert(context_id);
-  } else {
-    running_context_ids_.erase(context_id);
+// The entry NAME has the remark. NAME/dry/FIELD and NAME/uninformative have no value.
+std::optional<StageAgreement> ContextRegistry::FindAgreement(uint32_t context_id,
+                                                             const std::string& scope_name) const {
+  const Fingerprint& entries = GetAgreementEntries(context_id);
+  if (!entries.contains(scope_name)) return std::nullopt;
+  StageAgreement agreement{.remark = entries.at(scope_name),
+                           .is_informative = !entries.contains(scope_name + "/uninformative")};
+  const std::string prefix = scope_name + "/dry/";
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with(prefix)) agreement.dry_fields.insert(key.substr(prefix.size()));
+  }
+  return agreement;
+}
+
+void ContextRegistry::RecordAgreement(uint32_t context_id, const std::string& scope_name,
+                                      const StageAgreement& agreement) {
+  Fingerprint entries = GetAgreementEntries(context_id);
+  std::erase_if(entries,
+                [prefix = scope_name + '/'](const auto& entry) { return entry.first.starts_with(prefix); });
+  entries[scope_name] = agreement.remark;
+  const std::string prefix = scope_name + "/dry/";
+  for (const std::string& path : agreement.dry_fields) entries.try_emplace(prefix + path);
+  if (!agreement.is_informative) entries.try_emplace(scope_name + "/uninformative");
+  RecordAgreementEntries(context_id, std::move(entries));
+}
+
+void ContextRegistry::RecordReplaceableRows(const RangeSet& units) {
+  AppendCheckRecord(log_, kReplaceableRowsRecordName, units);
+}
+
+void ContextRegistry::SetProgress(Progress progress) {
+  progress_ = std::move(progress);
+  if (!start_time_) start_time_ = progress_.now;
+}
+
+void ContextRegistry::SetRunning(uint32_t context_id) {
+  running_context_ids_.insert(context_id);
+  missed_context_ids_.erase(context_id);
+}
+
+void ContextRegistry::RecordMissedTask(uint32_t context_id) {
+  running_context_ids_.erase(context_id);
+  missed_context_ids_.insert(context_id);
+}
+
+void ContextRegistry::ProbePeers() {
+  for (const auto& [id, context] : contexts()) {
+    if (!running_context_ids_.contains(id) && !missed_context_ids_.contains(id) &&
+        context.record.verdict != kFailed)
+      SendProbe(id);
   }
 }
 
-const ContextRecord* ContextRegistry::FindPeer(const ContextRecord& record) const {
+void ContextRegistry::HandleActivity(uint32_t context_id, const ContextActivity& activity) {
+  if (activity.has_worker && !missed_context_ids_.contains(context_id)) SetRunning(context_id);
+}
+
+const ContextRecord* ContextRegistry::FindPeer(const ContextRecord& record,
+                                               const std::string& scope_name) const {
   const auto get_priority = [&](const ContextRecord& other) {
     return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.origin_site);
   };
   const ContextRecord* peer = nullptr;
-  for (const auto& [id, context] : contexts()) {
-    const ContextRecord& other = context.record;
-    const std::optional<SiteIndex> site = FindSite(other);
-    if (!running_context_ids_.contains(id) || !site) continue;
-    const CheckEnvironment::SiteView view = environment_.GetSiteView(*site);
-    // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
-    const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
-                                    other.verdict != kFailed && !other.has_replaced_file;
-    if (view.session && (other.IsTrusted() || replaces_reference) &&
-        (peer == nullptr || get_priority(other) > get_priority(*peer)))
-      peer = &other;
+  for (const uint32_t id : running_context_ids_) {
+    if (id == record.id || !FindConnectedSite(id)) continue;
+    const ContextRecord& other = FindContext(id)->record;
+    const bool has_agreed = other.IsTrusted() || (other.verdict == kPending && !other.has_changed_files &&
+                                                  GetAgreementEntries(id).contains(scope_name));
+    if (has_agreed && (peer == nullptr || get_priority(other) > get_priority(*peer))) peer = &other;
+    if (peer != nullptr && peer->verdict == kReference) break;
   }
   return peer;
+}
+
+bool ContextRegistry::MayGetPeer() const {
+  std::set<std::string> trusted_sites, started_sites;
+  for (const auto& [id, context] : contexts()) {
+    if (context.record.IsTrusted()) trusted_sites.insert(context.record.site);
+    if (running_context_ids_.contains(id) || missed_context_ids_.contains(id))
+      started_sites.insert(context.record.site);
+  }
+  return SelectReferenceUnits(state()).empty() ||
+         std::ranges::any_of(job_.sites, [&](const SiteDescription& site) {
+           return site.worker_count > 0 && !site.IsRetired() && trusted_sites.contains(site.name) &&
+                  !started_sites.contains(site.name);
+         });
+}
+
+bool ContextRegistry::IsPeerStarting() const {
+  return progress_.now < start_time_.value_or(progress_.now) + kPeerStartTimeout && MayGetPeer();
 }
 
 void ContextRegistry::SendProbe(uint32_t context_id) {
@@ -108,14 +174,6 @@ void ContextRegistry::CancelTask(uint32_t context_id) {
 
 bool ContextRegistry::CanCompareResults() const {
   return std::isfinite(job_.result_tolerance) && !SelectReferenceUnits(state()).empty();
-}
-
-bool ContextRegistry::NeedsUnsavedUnit(const ContextRecord& record) const {
-  // The call of an unsaved unit cannot return, so its script changes no file during the check.
-  const bool needs_open_call = environment_.AllowsFileChangesBetweenRounds() && !record.is_resume &&
-                               !record.has_changed_files && !progress_.has_round_ended;
-  return needs_open_call ||
-         environment_.GetSiteView(FindSite(record).value_or(job_.origin_site)).has_side_effects;
 }
 
 // The worker finishes its running unit first, and the site may be slower than its mean.

@@ -12,6 +12,13 @@ constexpr Duration kAbsentSiteTimeout = 15s;
 // In stage timeouts.
 constexpr int kHangTimeoutFactor = 16;
 
+// What a pending context has reproduced of one CheckScope.
+struct StageAgreement {
+  std::string remark;                // For the user, or empty.
+  std::set<std::string> dry_fields;  // They were dry in every unit that was compared.
+  bool is_informative = true;        // Another field was not.
+};
+
 // The contexts that the log has, which of them are running, and which unit is being repeated for each. It is
 // the only writer of their records while a master runs.
 class ContextRegistry {
@@ -38,7 +45,7 @@ class ContextRegistry {
   std::optional<SiteIndex> FindConnectedSite(uint32_t context_id) const;
 
   const Progress& progress() const { return progress_; }
-  void SetProgress(Progress progress) { progress_ = std::move(progress); }
+  void SetProgress(Progress progress);
 
   // Logs `record` with its repeated unit.
   void AppendRecord(ContextRecord record);
@@ -48,15 +55,27 @@ class ContextRegistry {
   // Makes the unit one of the context's results in the log, so that the context's failure disputes it.
   void AttributeSavedUnit(uint32_t context_id, uint64_t unit_id);
 
-  // The stages of a study that a pending context has reproduced in this revision, each with a remark or "".
-  using StageRemarks = std::map<std::string, std::string>;
-  StageRemarks GetCheckedStages(uint32_t context_id) const;
-  void RecordCheckedStages(uint32_t context_id, StageRemarks stages);
+  // The agreements of a pending context in this revision, by CheckScope::GetName.
+  std::optional<StageAgreement> FindAgreement(uint32_t context_id, const std::string& scope_name) const;
+  bool HasAgreements(uint32_t context_id) const { return !GetAgreementEntries(context_id).empty(); }
+  void RecordAgreement(uint32_t context_id, const std::string& scope_name, const StageAgreement& agreement);
+  void ForgetAgreements(uint32_t context_id) { RecordAgreementEntries(context_id, {}); }
+  void RecordReplaceableRows(const RangeSet& units);
 
   // A context is running if it has had workers in this launch, and has missed no task since.
-  void SetRunning(uint32_t context_id, bool is_running);
+  void SetRunning(uint32_t context_id);
+  void RecordMissedTask(uint32_t context_id);
+  // A probe may find those contexts running again.
+  void ForgetMissedTasks() { missed_context_ids_.clear(); }
+  // A new master learns of idle workers only in this way.
+  void ProbePeers();
+  void HandleActivity(uint32_t context_id, const ContextActivity& activity);
   // Returns the running context that computes the expected result for `record`, or null.
-  const ContextRecord* FindPeer(const ContextRecord& record) const;
+  const ContextRecord* FindPeer(const ContextRecord& record, const std::string& scope_name = "") const;
+  // Whether no context is trusted yet, or the workers of a trusted one's site have yet to start.
+  bool MayGetPeer() const;
+  // Likewise, and this master has begun so recently that a check waits for them.
+  bool IsPeerStarting() const;
 
   // Asks the context's relay for a ContextActivity, at most once a second.
   void SendProbe(uint32_t context_id);
@@ -65,21 +84,23 @@ class ContextRegistry {
 
   bool CanCompareResults() const;
   bool IsPreflightResume() const { return job_.measures_links && state().epochs.size() > 1; }
-  // Whether no saved unit may serve to check the context.
-  bool NeedsUnsavedUnit(const ContextRecord& record) const;
   Duration GetStageTimeout(SiteIndex site) const;
 
   void EndMaster(bool is_restart, const std::string& message);
   bool is_master_ending() const { return is_master_ending_; }
 
  private:
+  const Fingerprint& GetAgreementEntries(uint32_t context_id) const;
+  void RecordAgreementEntries(uint32_t context_id, Fingerprint entries);
+
   const JobDescription& job_;
   ResultLog& log_;
   CheckEnvironment& environment_;
   const uint32_t master_environment_id_;
   Progress progress_;
   std::map<uint32_t, uint64_t> repeated_units_;
-  std::set<uint32_t> running_context_ids_;
+  std::set<uint32_t> running_context_ids_, missed_context_ids_;
+  std::optional<TimePoint> start_time_;        // Of the first SetProgress.
   std::map<uint32_t, TimePoint> probe_times_;  // When the next one is due.
   uint32_t task_count_ = 0;
   bool is_master_ending_ = false;

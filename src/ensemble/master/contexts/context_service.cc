@@ -1,22 +1,50 @@
 #include "ensemble/master/contexts/context_service.h"
 
+#include <algorithm>
+
 #include "ensemble/context/environment.h"
 #include "ensemble/context/logged_sample.h"
 #include "ensemble/master/run_stopped.h"
+#include "store/stored_field.h"
 
 namespace metacomm {
+namespace {
+
+// A search for sought fields reads no further result after this many bytes.
+constexpr uint64_t kMaxSearchedSize = 16 << 20;
+
+bool HasOmittedSoughtField(const ValueSample& sample, const std::set<std::string>& sought_fields) {
+  return std::ranges::any_of(sought_fields, [&](const std::string& path) {
+    return !sample.contains(path) || sample.at(path).is_omitted;
+  });
+}
+
+}  // namespace
 
 std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
-                                         const ResultFileDecoder& decode_file, BlobReader* blob_reader) {
+                                         const ResultFileDecoder& decode_file, BlobReader* blob_reader,
+                                         const std::set<std::string>& sought_fields) {
   std::optional<CheckedUnit> reference;
+  bool is_informative = false;
+  uint64_t searched_size = 0;
   units.ForEach([&](uint64_t unit_id) {
-    if (reference && HasNonzeroNumber(reference->sample)) return;
+    if (is_informative || searched_size > kMaxSearchedSize) return;
     const StoredResult result = reader.ReadResult(unit_id);
     // A model's restart file may not have its whole state.
     if (result.cost.restart_count > 0) return;
-    ValueSample sample = SampleLoggedResult(ParseType(reader.state().types.at(result.type_id)), result.bytes,
-                                            decode_file, blob_reader);
-    if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample), result.site};
+    const TypePtr type = ParseType(reader.state().types.at(result.type_id));
+    if (!sought_fields.empty()) searched_size += result.bytes.size();
+    if (!sought_fields.empty() && HasStoredFields(*type)) {
+      const ValueSample sample = SampleLoggedResult(type, result.bytes, decode_file, nullptr);
+      if (!MeasureCoverage(sample).Covers(sought_fields) && !HasOmittedSoughtField(sample, sought_fields))
+        return;
+      for (const StoredField& field : ListStoredFields(*type, result.bytes))
+        searched_size += field.reference.id.size;
+    }
+    ValueSample sample = SampleLoggedResult(type, result.bytes, decode_file, blob_reader);
+    is_informative = MeasureCoverage(sample).Covers(sought_fields);
+    if (is_informative || (!reference && sought_fields.empty()))
+      reference = {unit_id, {}, std::move(sample), result.site};
   });
   return reference;
 }
@@ -59,7 +87,7 @@ RangeSet ContextService::SelectFittingUnits(const std::string& site, RangeSet un
   return units;
 }
 
-void ContextService::LoadReference(const RangeSet& candidates) {
+void ContextService::LoadReference(const RangeSet& candidates, const std::set<std::string>& sought_fields) {
   // Any site may have to compute it.
   RangeSet units = candidates;
   for (const SiteDescription& site : context_.job.sites) {
@@ -67,13 +95,14 @@ void ContextService::LoadReference(const RangeSet& candidates) {
       units = std::move(fitting_units);
   }
   if (!reader_thread_) reader_thread_.emplace();
-  const auto read_reference = [this, units] {
+  const auto read_reference = [this, units, sought_fields] {
     try {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory, UnitScope::kAll);
-      loop_.Post([this, reference = ReadReference(reader, units, decode_file_, blob_reader_.get())] {
-        if (!reference) return checker_.HandleReference(std::nullopt);
-        MakeInput(*reference);
-      });
+      loop_.Post(
+          [this, reference = ReadReference(reader, units, decode_file_, blob_reader_.get(), sought_fields)] {
+            if (!reference) return checker_.HandleReference(std::nullopt);
+            MakeInput(*reference);
+          });
     } catch (const Error& error) {
       LogMessage(error.what());
       loop_.Post([this] { checker_.HandleReference(std::nullopt); });
@@ -114,9 +143,9 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   sent_task.launch_epoch = log_.state().launch_epoch;
   const ClassRegistry& classes = node_.scheduler().classes();
   // Only saved units may have a class.
-  if (const ResourceNeeds needs = classes.GetClass(task.unit_id).needs;
-      classes.is_used() || needs != ResourceNeeds())
-    sent_task.needs = needs;
+  ResourceNeeds needs = classes.GetClass(task.unit_id).needs;
+  if (task.needs) needs.memory_size = std::max(needs.memory_size, task.needs->memory_size);
+  if (classes.is_used() || needs != ResourceNeeds()) sent_task.needs = needs;
   // The next master must know of a repeated unit.
   run_when_durable_([this, index = record.gateway_index, session, task = std::move(sent_task)] {
     environment_.Send(index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});

@@ -42,7 +42,7 @@ class ContextService : private CheckEnvironment {
     return files_.HasSeveralVersions(site, files);
   }
   RangeSet SelectFittingUnits(const std::string& site, RangeSet units) const override;
-  void LoadReference(const RangeSet& candidates) override;
+  void LoadReference(const RangeSet& candidates, const std::set<std::string>& sought_fields) override;
   void LoadInput(uint64_t unit_id) override { MakeInput({unit_id}); }
   void MakeInput(CheckedUnit reference);
   void SendTask(SiteIndex site, const ContextTask& task) override;
@@ -67,11 +67,13 @@ class ContextService : private CheckEnvironment {
   RangeSet task_units_;  // This master has sent a task for each.
 };
 
-// Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
-// not set. Units that were continued from a checkpoint are left out. The sample omits the stored fields that
-// are gone, or all without `blob_reader`. Throws BlobUnavailable if their site is out of reach.
+// Returns the first of the saved `units` that has an informative field, or else the first. With
+// `sought_fields`, it returns only one in which such a field is informative, and reads few bytes. The input
+// is not set. Units that were continued from a checkpoint are left out. The sample omits the stored fields
+// that are gone, or all without `blob_reader`. Throws BlobUnavailable if their site is out of reach.
 std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
                                          const ResultFileDecoder& decode_file = {},
-                                         BlobReader* blob_reader = nullptr);
+                                         BlobReader* blob_reader = nullptr,
+                                         const std::set<std::string>& sought_fields = {});
 
 }  // namespace metacomm

@@ -40,7 +40,7 @@ std::string DescribeRemedy(const ContextHistory::Context& context, bool is_study
 void ApplyTolerance(ResultLog& log, double tolerance) {
   for (const auto& [id, context] : log.state().contexts.contexts()) {
     ContextRecord record = context.record;
-    if (record.verdict != kFailed || record.difference > tolerance) continue;
+    if (!(record.verdict == kFailed || record.IsUnchecked()) || record.difference > tolerance) continue;
     record.verdict = kAgreed;
     record.message.clear();
     log.AppendContext(record);
@@ -51,6 +51,16 @@ void RefuseDisputedResults(const ContextHistory& history, bool is_study) {
   for (const auto& [id, context] : history.contexts()) {
     if (context.record.verdict == kFailed && !context.units.empty())
       RefuseRun(DescribeRemedy(context, is_study));
+  }
+}
+
+void RefuseUncheckedResults(const ContextHistory& history) {
+  for (const auto& [id, context] : history.contexts()) {
+    if (!context.record.IsUnchecked() || context.units.empty()) continue;
+    RefuseRun(fmt::format(
+        "{}. Its {} results are kept. Repeat the command to check them again, or discard them first with "
+        "`metacomm retry DIR --disputed`. To accept them without a check, set result_tolerance = inf",
+        context.record.message, context.units.size()));
   }
 }
 

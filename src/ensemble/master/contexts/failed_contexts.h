@@ -8,10 +8,12 @@ namespace metacomm {
 // The record's message, and what the user can do.
 std::string DescribeRemedy(const ContextHistory::Context& context, bool is_study);
 
-// Lets the failed contexts agree whose difference is within `tolerance`.
+// Lets the failed and the unchecked contexts agree whose difference is within `tolerance`.
 void ApplyTolerance(ResultLog& log, double tolerance);
 // Throws RunStopped if a failed context has results. The user must decide on them.
 void RefuseDisputedResults(const ContextHistory& history, bool is_study = false);
+// Likewise for the results that the job's last round has left unchecked. A resume checks them again.
+void RefuseUncheckedResults(const ContextHistory& history);
 // The saved results of the failed contexts that followed the reference.
 RangeSet SelectResultsOfFailedResumes(const ContextHistory& history);
 // Makes the results stale that earlier launches held after a change of files or a failure, since the user may

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "ensemble/context/logged_sample.h"
 #include "ensemble/master/contexts/reference_units.h"
 #include "result_log/state/completeness.h"
 #include "store/stored_field.h"
@@ -14,7 +15,8 @@ HeldUnitTracker::HeldUnitTracker(ContextRegistry& registry, ResultFileDecoder de
   for (const auto& [id, context] : registry.contexts()) inherited_context_ids_.insert(id);
 }
 
-BatchDecision HeldUnitTracker::CheckBatch(const ResultBatch& batch, const ContextPredicate& needs_held_unit) {
+BatchDecision HeldUnitTracker::CheckBatch(const ResultBatch& batch, const ContextPredicate& needs_held_unit,
+                                          const StageFinder& find_unit_stage) {
   const LogState& state = registry_.state();
   const auto* context = registry_.FindContext(batch.context_id);
   // A result is not saved without its first fragment.
@@ -31,9 +33,21 @@ BatchDecision HeldUnitTracker::CheckBatch(const ResultBatch& batch, const Contex
     return BatchDecision::kHold;
   }
   if (context != nullptr && HoldRecomputedUnit(batch, needs_held_unit)) return BatchDecision::kHold;
-  if (context == nullptr || registry_.repeated_units().contains(batch.context_id))
-    return BatchDecision::kAppend;
-  if (const auto held = held_units_.find(batch.context_id); held != held_units_.end()) {
+  if (context == nullptr) return BatchDecision::kAppend;
+  const auto held = held_units_.find(batch.context_id);
+  if (const auto stage_index = find_unit_stage ? find_unit_stage(batch.units.front()) : std::nullopt) {
+    // It may be the only row of its stage that the context computes.
+    const std::pair key(batch.context_id, *stage_index);
+    const bool may_queue = !queued_units_.contains(key) || queued_units_.at(key) == batch.units;
+    if (may_queue) queued_units_.erase(key);
+    if (may_queue && held != held_units_.end() && !batch.units.Contains(held->second.units.front()) &&
+        find_unit_stage(held->second.units.front()) != stage_index && needs_held_unit(*context)) {
+      queued_units_[key] = batch.units;
+      return BatchDecision::kHold;
+    }
+  }
+  if (registry_.repeated_units().contains(batch.context_id)) return BatchDecision::kAppend;
+  if (held != held_units_.end()) {
     if (!batch.units.Contains(held->second.units.front())) return BatchDecision::kAppend;
     if (!held->second.is_released) return BatchDecision::kHold;
     held_units_.erase(held);
@@ -54,8 +68,17 @@ void HeldUnitTracker::KeepResult(const ResultBatch& batch, uint64_t unit_id) {
     held_results_[batch.context_id] = {unit_id, batch};
 }
 
-ValueSample HeldUnitTracker::SampleHeldResult(uint32_t context_id) const {
-  const auto& [unit_id, batch] = held_results_.at(context_id);
+std::optional<ValueSample> HeldUnitTracker::SampleFirstResult(const ResultBatch& batch) const {
+  const auto type = registry_.state().types.find(batch.type_id);
+  if (batch.fragment || type == registry_.state().types.end()) return std::nullopt;
+  return SampleLoggedResult(ParseType(type->second),
+                            SelectResults(batch, RangeSet::Of(batch.units.front())).payload, {}, nullptr);
+}
+
+std::optional<ValueSample> HeldUnitTracker::SampleHeldResult(uint32_t context_id, uint64_t unit_id) const {
+  const auto result = held_results_.find(context_id);
+  if (result == held_results_.end() || result->second.unit_id != unit_id) return std::nullopt;
+  const ResultBatch& batch = result->second.batch;
   return SampleValues(*ParseType(registry_.state().types.at(batch.type_id)),
                       SelectResults(batch, RangeSet::Of(unit_id)).payload, decode_file_);
 }
@@ -111,6 +134,7 @@ void HeldUnitTracker::ReleaseUnit(uint32_t context_id) {
 bool HeldUnitTracker::RemoveFinishedUnits() {
   const LogState& state = registry_.state();
   const RangeSet& open_units = registry_.progress().open_units;
+  is_idle_ = false;
   if (held_units_.empty() || open_units.empty() || HasInheritedTasks()) return false;
   RangeSet missing_units = AssessCompleteness(state, {0, open_units.back() + 1}).missing_units;
   std::erase_if(held_units_, [&](const auto& entry) {
@@ -118,7 +142,8 @@ bool HeldUnitTracker::RemoveFinishedUnits() {
     return state.HasOutcome(unit_id) || state.withdrawn_units.Contains(unit_id);
   });
   for (const auto& [id, held] : held_units_) missing_units.Erase(held.units);
-  return missing_units.empty();
+  for (const auto& [key, units] : queued_units_) missing_units.Erase(units);
+  return is_idle_ = missing_units.empty();
 }
 
 void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& has_task) {
@@ -132,7 +157,7 @@ void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& h
     // If only held units are left, no peer will appear, except that the first one's context becomes the
     // reference.
     const bool lacks_peer = is_idle && registry_.FindPeer(context.record) == nullptr &&
-                            (has_reference || id == held_units_.begin()->first);
+                            (has_reference ? !registry_.IsPeerStarting() : id == held_units_.begin()->first);
     // The reference will be the first result of the master's site, however slow that is.
     if (!held.start_time || (!has_reference && master_view.session && master_view.worker_count > 0))
       held.start_time = now;
@@ -146,6 +171,7 @@ void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& h
 void HeldUnitTracker::Reset() {
   held_units_.clear();
   held_results_.clear();
+  queued_units_.clear();
 }
 
 void HeldUnitTracker::HandleActivity(uint32_t context_id, const ContextActivity& activity,

@@ -18,26 +18,27 @@ const CheckedUnit* ReferenceLoader::RequestReference() {
       candidates != state_.requested_units) {
     state_.is_loading = true;
     state_.generation = generation;
-    registry_.environment().LoadReference(state_.requested_units = candidates);
+    registry_.environment().LoadReference(state_.requested_units = candidates, {});
   }
   return state_.reference ? &*state_.reference : nullptr;
 }
 
-void ReferenceLoader::RequestPeerUnit(uint32_t context_id, const RangeSet& units, bool needs_sample) {
+void ReferenceLoader::RequestUnit(Request request) {
   if (std::exchange(state_.is_loading, true)) return;
-  state_.peer_request = {context_id, units.front()};
-  if (needs_sample) {
-    registry_.environment().LoadReference(RangeSet(units).TakeFirst(ContextHistory::kReferenceUnitCount));
+  request.generation = registry_.state().generations.GetGeneration();
+  state_.request = request;
+  if (request.needs_sample) {
+    registry_.environment().LoadReference(request.units, request.sought_fields);
   } else {
-    registry_.environment().LoadInput(units.front());
+    registry_.environment().LoadInput(request.units.front());
   }
 }
 
-std::optional<ReferenceLoader::PeerRequest> ReferenceLoader::HandleLoadedUnit(
+std::optional<ReferenceLoader::Request> ReferenceLoader::HandleLoadedUnit(
     const std::optional<CheckedUnit>& unit) {
   if (!std::exchange(state_.is_loading, false)) return std::nullopt;
-  if (!state_.peer_request) state_.reference = unit;
-  return std::exchange(state_.peer_request, std::nullopt);
+  if (!state_.request) state_.reference = unit;
+  return std::exchange(state_.request, std::nullopt);
 }
 
 }  // namespace metacomm

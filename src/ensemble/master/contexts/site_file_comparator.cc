@@ -152,6 +152,8 @@ void SiteFileComparator::ApplyRecord(const LoggedObservation& record) {
     // The master's host stands for the versions beyond this limit.
     if (site.versions.size() >= kMaxComparedPathCount / state_.sites.size()) continue;
     if (file.is_input()) site.digests.insert(file.digest);
+    if (file.kind == Kind::kProgram) site.program_digests.insert(file.digest);
+    if (file.kind == Kind::kStaged) site.staged_digests[ComputePathKey(file.path)] = file.digest;
     if (!MustBeEqual(file)) continue;
     site.versions[ComputeVersionKey(file)] = {GetVersionDigest(file), record.unit_count};
     if (file.IsFullDigest()) {
@@ -294,6 +296,19 @@ std::string SiteFileComparator::DescribeUnpairedFiles(const std::string& site,
     }
   }
   return differences.empty() ? "" : FormatDifferences(differences);
+}
+
+bool SiteFileComparator::HasSkippedBuild(const std::string& site, std::span<const ObservedFile> files,
+                                         const std::string& other_site) const {
+  const auto own = state_.sites.find(site), other = state_.sites.find(other_site);
+  if (own == state_.sites.end() || other == state_.sites.end() || !own->second.is_observed) return false;
+  std::set<uint64_t> digests = own->second.program_digests;
+  for (const auto& [key, digest] : own->second.staged_digests) {
+    if (other->second.staged_digests.contains(key)) digests.insert(digest);
+  }
+  std::erase_if(digests, [&](uint64_t digest) { return other->second.digests.contains(digest); });
+  return !digests.empty() &&
+         std::ranges::none_of(files, [&](const ObservedFile& file) { return digests.contains(file.digest); });
 }
 
 std::string SiteFileComparator::FormatDifferences(const std::vector<Difference>& differences) const {

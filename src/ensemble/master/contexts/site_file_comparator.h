@@ -53,6 +53,10 @@ class SiteFileComparator {
   std::string DescribeUnpairedFiles(const std::string& site, std::span<const ObservedFile> files,
                                     const std::set<std::string>& other_sites,
                                     std::span<const ObservedFile> other_files) const;
+  // Whether the units of `site` run programs that those of `other_site` do not, and `files` have none of
+  // them.
+  bool HasSkippedBuild(const std::string& site, std::span<const ObservedFile> files,
+                       const std::string& other_site) const;
   // Whether every site must have the same version of `file`.
   bool MustBeEqual(const ObservedFile& file) const;
 
@@ -64,6 +68,8 @@ class SiteFileComparator {
   struct Site {
     std::unordered_map<uint64_t, Version> versions;  // By the ComputePathKey of ObservedFile::path.
     std::unordered_set<uint64_t> digests;
+    std::set<uint64_t> program_digests;
+    std::unordered_map<uint64_t, uint64_t> staged_digests;  // By the ComputePathKey of the path.
     // Of large files, by the digest of their size and time. A log may lack them.
     std::unordered_map<uint64_t, std::set<uint64_t>> full_digests;
     bool is_observed = false;

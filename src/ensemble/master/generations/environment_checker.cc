@@ -15,6 +15,14 @@ namespace {
 
 constexpr size_t kMaxListedVariableCount = 8;
 
+// Installed packages name these, and no result depends on them.
+bool IsToolVariable(const std::string& name) {
+  return MatchesVariable(
+      {"EDITOR", "VISUAL", "*PAGER", "BROWSER", "*COLOR*", "CONDA*", "VIRTUAL_ENV*", "PYTHON*", "PYTEST_*",
+       "JPY_*", "JUPYTER*", "VSCODE_*", "MPLBACKEND", "*_PROXY", "*_proxy"},
+      name);
+}
+
 }  // namespace
 
 std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
@@ -49,9 +57,50 @@ EnvironmentChecker::Names EnvironmentChecker::ListDifferences(const VariableDige
   return names;
 }
 
-EnvironmentChecker::Names EnvironmentChecker::SelectNamedVariables(Names names) {
+EnvironmentChecker::Names EnvironmentChecker::SelectNamedVariables(Names names, bool is_resume) {
   std::erase_if(names, IsSearchOrLocaleVariable);
-  return named_variables_.SelectNames(std::move(names));
+  Names named_variables = named_variables_.SelectNames(names);
+  std::erase_if(names, IsToolVariable);
+  if (is_resume && named_variables.empty()) return used_variables_.SelectNames(std::move(names));
+  return named_variables;
+}
+
+EnvironmentChecker::Decision EnvironmentChecker::RefuseNamedVariables(const std::string& site_name,
+                                                                      const AdmissionRequest& request,
+                                                                      const Names& names) const {
+  return {Decision::Kind::kRefuse,
+          fmt::format("site {} (host {}) differs from revision {} in {}, which the program names. Restore "
+                      "the value, or start the job with --accept-changes or --recompute. {}",
+                      site_name, request.host, state_.generations.GetRevision(), FormatVariableNames(names),
+                      FormatLiveVariableRemedy(names, job_.live_variables))};
+}
+
+EnvironmentChecker::Decision EnvironmentChecker::CompareWithContexts(const std::string& site_name,
+                                                                     const AdmissionRequest& request) {
+  Names named_variables;
+  for (const auto& [id, context] : state_.contexts.contexts()) {
+    const ContextRecord& record = context.record;
+    if (record.site != site_name || record.verdict == ContextVerdict::kFailed ||
+        (record.verdict == ContextVerdict::kPending && context.units.empty()))
+      continue;
+    Fingerprint unequal_components;
+    std::ranges::set_symmetric_difference(record.environment, request.environment,
+                                          std::inserter(unequal_components, unequal_components.end()));
+    Names names;
+    for (const auto& [component, digest] : unequal_components) {
+      const std::string name = component.substr(1);
+      // A wrapper script sets the variables that only the worker has.
+      if (component.starts_with('$') && !name.ends_with("_NUM_THREADS") &&
+          !MatchesVariable(job_.live_variables, name) &&
+          (request.launch_environment->digests.contains(name) || !request.environment.contains(component)))
+        names.insert(name);
+    }
+    named_variables = SelectNamedVariables(std::move(names), true);
+    if (named_variables.empty()) break;
+  }
+  if (named_variables.empty()) return {};
+  return state_.steering.acceptance_id != 0 ? Decision{Decision::Kind::kBeginRevision}
+                                            : RefuseNamedVariables(site_name, request, named_variables);
 }
 
 bool EnvironmentChecker::IsInUse(const EnvironmentRecord& record) const {
@@ -88,9 +137,9 @@ const EnvironmentRecord* EnvironmentChecker::FindBindingRecord(const std::string
   const bool has_checkpoints = record.revision == state_.generations.GetRevision() &&
                                request.checkpoint_environment_id == ComputeEnvironmentId(record.digests) &&
                                first != nullptr && first->record.verdict == ContextVerdict::kPending;
-  return has_checkpoints &&
-                 SelectNamedVariables(ListDifferences(record.digests, request.launch_environment->digests))
-                     .empty()
+  return has_checkpoints && SelectNamedVariables(
+                                ListDifferences(record.digests, request.launch_environment->digests), true)
+                                .empty()
              ? &record
              : nullptr;
 }
@@ -133,23 +182,20 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
                                                              const AdmissionRequest& request) {
   const std::string& site_name = job_.sites.at(site).name;
   const LaunchEnvironment& worker = request.launch_environment.value();
+  if (!state_.environments.contains(site_name)) {
+    if (Decision decision = CompareWithContexts(site_name, request); decision.kind != Decision::Kind::kAdmit)
+      return decision;
+  }
   const EnvironmentRecord* record = FindBindingRecord(site_name, request);
   const uint64_t id = record != nullptr ? ComputeEnvironmentId(record->digests) : 0;
   const Names names = record != nullptr ? ListDifferences(record->digests, worker.digests) : Names();
   if (!names.empty()) {
-    const Names named_variables = SelectNamedVariables(names);
+    const Names named_variables = SelectNamedVariables(names, record->launch_epoch != state_.launch_epoch);
     // A repeated --recompute must not discard its results for a variable of a batch system's prolog.
     if (AcceptsChanges(*record) &&
         (!named_variables.empty() || (restores_values_ && !state_.steering.recomputes)))
       return {Decision::Kind::kBeginRevision};
-    if (!named_variables.empty()) {
-      return {
-          Decision::Kind::kRefuse,
-          fmt::format("site {} (host {}) differs from revision {} in {}, which the program names. Restore "
-                      "the value, or start the job with --accept-changes or --recompute. {}",
-                      site_name, request.host, record->revision, FormatVariableNames(named_variables),
-                      FormatLiveVariableRemedy(named_variables, job_.live_variables))};
-    }
+    if (!named_variables.empty()) return RefuseNamedVariables(site_name, request, named_variables);
   }
   if (!restores_values_) return CompareSites(site_name, worker.digests);
   if (Decision decision = CompareSites(site_name, record != nullptr ? record->digests : worker.digests);

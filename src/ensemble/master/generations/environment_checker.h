@@ -34,9 +34,14 @@ class EnvironmentChecker {
 
   // `state` may change between calls. Without
   // `restores_values`, workers keep their current values, and only the named variables must agree.
+  // `scan_used_code` passes what units of earlier launches have run, which only a resume consults.
   EnvironmentChecker(const JobDescription& job, const LogState& state, CodeScanner scan_code,
-                     bool restores_values = true)
-      : job_(job), state_(state), named_variables_(std::move(scan_code)), restores_values_(restores_values) {}
+                     bool restores_values = true, CodeScanner scan_used_code = {})
+      : job_(job),
+        state_(state),
+        named_variables_(std::move(scan_code)),
+        used_variables_(std::move(scan_used_code)),
+        restores_values_(restores_values) {}
 
   // `request` must have a launch_environment.
   Decision CheckWorker(SiteIndex site, const AdmissionRequest& request);
@@ -58,7 +63,12 @@ class EnvironmentChecker {
   Names ListDifferences(const VariableDigests& first, const VariableDigests& second) const;
 
  private:
-  Names SelectNamedVariables(Names names);
+  // `is_resume` is true if an earlier launch has had the other values.
+  Names SelectNamedVariables(Names names, bool is_resume);
+  // For a site whose results are of a release that has recorded only its contexts.
+  Decision CompareWithContexts(const std::string& site_name, const AdmissionRequest& request);
+  Decision RefuseNamedVariables(const std::string& site_name, const AdmissionRequest& request,
+                                const Names& names) const;
   // Whether results of the current revision have its values, or may get them in this launch.
   bool IsInUse(const EnvironmentRecord& record) const;
   // Returns the record that the worker must follow, or null.
@@ -69,6 +79,7 @@ class EnvironmentChecker {
   const JobDescription& job_;
   const LogState& state_;
   NamedVariables named_variables_, added_variables_;  // Of the code at the start, and of CheckNewCode.
+  NamedVariables used_variables_;
   const bool restores_values_;
   std::string warning_;
 };

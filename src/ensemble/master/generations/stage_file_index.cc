@@ -6,6 +6,16 @@
 #include <utility>
 
 namespace metacomm {
+namespace {
+
+// Returns "libnetcdf" for a module /opt/lib/libnetcdf.so.19, or an empty string for no shared library.
+std::string GetLibraryName(const ObservedFile& file) {
+  const std::string name = file.path.substr(file.path.rfind('/') + 1);
+  const size_t size = name.find(".so");
+  return file.kind == ObservedFile::Kind::kModule && size != std::string::npos ? name.substr(0, size) : "";
+}
+
+}  // namespace
 
 std::vector<ObservedFile> StageFileIndex::ExtractUses(LoggedObservation& record) {
   std::vector<ObservedFile> uses;
@@ -23,16 +33,23 @@ std::vector<ObservedFile> StageFileIndex::AddRecord(const LoggedObservation& rec
     stage_indices_.clear();
     records_.clear();
     side_effect_stages_.clear();
+    kept_libraries_.clear();
+    takes_kept_files_ = record.revision > 1;
   }
+  takes_kept_files_ &= !record.site.empty();
+  for (const ObservedFile& file : record.files) {
+    if (takes_kept_files_ && !GetLibraryName(file).empty())
+      kept_libraries_.emplace(std::pair(record.site, GetLibraryName(file)), file);
+  }
+  if (record.forgets_site)
+    std::erase_if(kept_libraries_, [&](const auto& entry) { return entry.first.first == record.site; });
   if (record.forgets_site)
     std::erase_if(records_, [&](const LoggedObservation& other) { return other.site == record.site; });
   if (keeps_records_ && !record.site.empty() && !record.files.empty()) records_.push_back(record);
   std::erase_if(uses, [&](const ObservedFile& use) {
     if (use.path == kSideEffectUsePath) return !side_effect_stages_.insert(use.digest).second;
-    const uint64_t key = ComputePathKey(use.path);
-    const auto [begin, end] = stage_indices_.equal_range(key);
-    if (std::any_of(begin, end, [&](const auto& entry) { return entry.second == use.digest; })) return true;
-    stage_indices_.emplace(key, use.digest);
+    if (HasUsed(use.digest, use.path)) return true;
+    stage_indices_.emplace(ComputePathKey(use.path), use.digest);
     return false;
   });
   return uses;
@@ -51,6 +68,32 @@ std::vector<ObservedFile> StageFileIndex::ListSiteInputs(const std::string& site
     if (!file->IsOwnPath()) files.push_back(*file);
   }
   return files;
+}
+
+bool StageFileIndex::HasUsed(uint32_t stage_index, const std::string& path) const {
+  const auto [begin, end] = stage_indices_.equal_range(ComputePathKey(path));
+  return std::any_of(begin, end, [&](const auto& entry) { return entry.second == stage_index; });
+}
+
+std::vector<std::string> StageFileIndex::MarkReplacedLibraries(const LoggedObservation& record,
+                                                               const std::vector<ObservedFile>& uses) {
+  std::vector<std::string> paths;
+  if (kept_libraries_.empty() || record.revision != revision_) return paths;
+  for (const ObservedFile& file : record.files) {
+    const auto [begin, end] = kept_libraries_.equal_range({record.site, GetLibraryName(file)});
+    if (begin == end) continue;
+    for (const ObservedFile& use : uses) {
+      if (use.path != file.path || HasUsed(use.digest, file.path)) continue;
+      std::set<uint64_t> digests;
+      for (auto entry = begin; entry != end; ++entry) {
+        if (HasUsed(use.digest, entry->second.path)) digests.insert(entry->second.digest);
+      }
+      if (digests.empty() || digests.contains(file.digest)) continue;
+      MarkStage(use.digest);
+      paths.push_back(file.path);
+    }
+  }
+  return paths;
 }
 
 void StageFileIndex::MarkChangedFile(const ObservedFile& file) {

@@ -23,6 +23,11 @@ class StageFileIndex {
   // Returns the latest version of each input and tested path of the site, apart from the staged files.
   std::vector<ObservedFile> ListSiteInputs(const std::string& site, uint32_t revision) const;
 
+  // A library of `record` replaces one if it has the same name, and other contents, as one with which the
+  // same stage has computed the results that it keeps from an earlier revision. Marks such stages, and
+  // returns those libraries' paths.
+  std::vector<std::string> MarkReplacedLibraries(const LoggedObservation& record,
+                                                 const std::vector<ObservedFile>& uses);
   // A file that no stage is known to have used changes all stages.
   void MarkChangedFile(const ObservedFile& file);
   void MarkStage(uint32_t stage_index) { changed_stages_.insert(stage_index); }
@@ -33,11 +38,15 @@ class StageFileIndex {
   std::vector<LoggedObservation> EndRevision(uint32_t revision);
 
  private:
+  bool HasUsed(uint32_t stage_index, const std::string& path) const;
+
   const size_t stage_count_;
   bool keeps_records_ = false;
   uint32_t revision_ = 0;
   std::unordered_multimap<uint64_t, uint32_t> stage_indices_;  // By the ComputePathKey of a file.
   std::vector<LoggedObservation> records_;
+  bool takes_kept_files_ = false;  // The revision has no record of the master yet.
+  std::multimap<std::pair<std::string, std::string>, ObservedFile> kept_libraries_;  // By site and name.
   std::set<uint32_t> changed_stages_, side_effect_stages_;
 };
 

@@ -2,7 +2,6 @@
 # Members write files outside their scratch directories, and their results depend on the thread count, which a resume changes.
 # Expected: one value in all results, or a refusal.
 # CONTROL=1 has no side effect.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/serial.sh"
 
 note="$PWD/note.{x}"

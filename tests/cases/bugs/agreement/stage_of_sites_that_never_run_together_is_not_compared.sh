@@ -3,7 +3,6 @@
 # input of that stage is too large to keep for the check.
 # Expected: one value in all rows, or a refusal.
 # CONTROL=1 keeps that input at the master.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/serial.sh"
 
 store=temporary
