@@ -32,7 +32,8 @@ No test tells a copy on another host from a move: the original may be unreachabl
 | Copy the bytes | Doubles the space, and delays the start by hours. |
 | **Hard links, made by the gateway, and reads of the original's store where links fail** | Chosen. The file system counts the references. |
 
-The inode identifies the directory, since a rename keeps it, and every host of a shared file system sees the same one. The path
+The inode and the birth time identify the directory: a rename keeps them, and every host of a shared file system sees the same ones.
+The inode alone was tried first, and a tester got equal numbers on two new disks. The path
 does not: `mv out old; cp -a old out` puts a copy there. A move to another file system therefore leaves links that no directory owns.
 `clean` says so, and `clean --shared` removes them. A copy that was never resumed is unknown to the original, and loses its fields with it.
 

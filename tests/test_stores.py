@@ -489,7 +489,7 @@ def test_fields_of_a_removed_site_are_discarded_only_with_the_printed_option(stu
     workspace.write_file("one_site.toml", '[[site]]\nname = "home"\nworkers = 1\n')
     arguments = [str(word) for word in study.job.process.args[1:]]
     arguments[arguments.index("--config") + 1] = "one_site.toml"
-    assert "stored fields are unavailable: site away" in workspace.run_metacomm(*arguments).stderr
+    assert "stored fields are unconfirmed: site away" in workspace.run_metacomm(*arguments).stderr
     completed = workspace.run_metacomm("retry", "output", "--lost-fields", expected_status=1)
     assert "retry output --unavailable-fields" in completed.stderr
     assert workspace.run_metacomm("retry", "output", "--unavailable-fields").stdout.startswith("8 saved")

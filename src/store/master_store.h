@@ -16,8 +16,10 @@ struct StoreUsage {
   uint64_t blob_count = 0;
   uint64_t fetched_size = 0;  // Received from other sites since its gateways started, before compression.
   std::string refused_field;  // Its latest write found no room, and would still find none.
+  uint64_t refused_size = 0;  // Of that write.
   bool is_reported = false;
-  METACOMM_FIELDS(is_reported, used_size, copy_size, capacity, blob_count, fetched_size, refused_field)
+  METACOMM_FIELDS(is_reported, used_size, copy_size, capacity, blob_count, fetched_size, refused_field,
+                  refused_size)
 };
 
 // Used on the master's progress thread, on which it also runs the callbacks.

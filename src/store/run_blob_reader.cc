@@ -40,6 +40,11 @@ LocalStores::LocalStores(const std::string& output_directory)
           add_path(GetStoreDirectory(location, run_id, directory));
       }
     }
+    for (const StoreLocation& location : locations) {
+      if (location.site == site_names[site] && location.parent == StoreLocation::kOutputDirectory &&
+          !location.directory.empty())
+        add_path(GetStoreDirectory(location, run_id, location.directory));
+    }
   }
 }
 

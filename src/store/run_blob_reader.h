@@ -11,6 +11,8 @@ namespace metacomm {
 // The standard input of `metacomm fetch-blobs DIR`, which has the code for ssh that the library lacks.
 struct FetchRequest {
   // kVerify reads the originals at their sites, and kFind only lists them there. Neither copies anything.
+  // kFind also makes hard links to those of foreign stores, and gives a failure for each that remains only
+  // there.
   enum Mode : uint8_t { kCopy, kVerify, kFind };
   std::vector<BlobReference> references;
   Mode mode = kCopy;

@@ -21,11 +21,6 @@ std::string FormatRemoteAgentName(const std::string& site_name, uint64_t run_id,
   return fmt::format("{}-{:016x}", site_name, run_id ^ directory_salt);
 }
 
-bool HasGatewayOnHost(const JobDescription& job, const SiteDescription& site, const StoreLocation& location) {
-  return location.host.empty() || std::ranges::count(site.gateway_hosts, location.host) != 0 ||
-         (site.gateway_hosts.empty() && location.host == job.origin_host);
-}
-
 }  // namespace
 
 std::string GetStoreDirectory(const StoreLocation& location, uint64_t run_id,
@@ -59,8 +54,13 @@ std::string GetStoreDirectory(const ProcessContext& context) {
 }
 
 bool IsStoreOwner(const JobDescription& job, const StoreLocation& location) {
-  return location.parent == StoreLocation::kOutputDirectory ||
-         (location.directory_salt == job.directory_salt && location.store_salt == job.store_salt);
+  return location.directory_salt == job.directory_salt && location.store_salt == job.store_salt;
+}
+
+StoreLocation MakeOwnedTwin(const JobDescription& job, StoreLocation location) {
+  location.directory_salt = job.directory_salt;
+  location.store_salt = job.store_salt;
+  return location;
 }
 
 void MergeStoreLocations(std::vector<StoreLocation>& locations,
@@ -68,6 +68,16 @@ void MergeStoreLocations(std::vector<StoreLocation>& locations,
   for (const StoreLocation& location : other_locations) {
     if (std::ranges::count(locations, location) == 0) locations.push_back(location);
   }
+}
+
+bool HasUnservedStore(const JobDescription& job, SiteIndex index) {
+  const SiteDescription& site = job.sites.at(index);
+  return std::ranges::any_of(job.stores, [&](const StoreLocation& location) {
+    return location.site == site.name && !location.host.empty() &&
+           location.parent != StoreLocation::kOutputDirectory &&
+           (site.gateway_hosts.empty() ? location.host != job.origin_host
+                                       : std::ranges::count(site.gateway_hosts, location.host) == 0);
+  });
 }
 
 EarlierStores ListEarlierStores(const ProcessContext& context) {
@@ -83,24 +93,28 @@ EarlierStores ListEarlierStores(const ProcessContext& context) {
     const fs::path resolved_path = fs::weakly_canonical(path, error);
     return error ? path : resolved_path.string();
   };
-  EarlierStores stores;
+  EarlierStores stores{.has_other_hosts = HasUnservedStore(job, context.site)};
   std::set<std::string> seen_paths = {resolve_path(GetStoreDirectory(context))};
   for (StoreLocation location : job.stores) {
     if (location.site != site.name) continue;
-    stores.has_other_hosts = stores.has_other_hosts || !HasGatewayOnHost(job, site, location);
     if (location.parent == StoreLocation::kSiteDirectory) {
       const bool is_same =
           is_remote && current->parent == location.parent && current->directory == location.directory;
       location.directory = is_same ? agent_directory.parent_path()
                                    : fs::path(GetEnvironmentVariable("HOME")) / location.directory;
     }
-    // Another output directory may have that path on this host.
-    const bool is_in_origin = location.parent == StoreLocation::kOutputDirectory && is_remote;
-    const std::string path = GetStoreDirectory(
-        location, context.run.id, is_in_origin ? job.origin_directory : agent_directory.string());
-    if (seen_paths.insert(resolve_path(path)).second)
-      (IsStoreOwner(job, location) && !is_in_origin ? stores.owned_paths : stores.foreign_paths)
-          .push_back(path);
+    const auto add_path = [&](const std::string& output_directory, bool is_owned) {
+      const std::string path = GetStoreDirectory(location, context.run.id, output_directory);
+      if (seen_paths.insert(resolve_path(path)).second)
+        (is_owned ? stores.owned_paths : stores.foreign_paths).push_back(path);
+    };
+    if (location.parent != StoreLocation::kOutputDirectory) {
+      add_path("", IsStoreOwner(job, location));
+      continue;
+    }
+    // Such a store comes along with a move or a copy, and stays behind after --adopt.
+    if (!is_remote) add_path(agent_directory, true);
+    if (!location.directory.empty()) add_path(location.directory, false);
   }
   return stores;
 }

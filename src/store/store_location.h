@@ -13,16 +13,22 @@ std::string GetStoreDirectory(const ProcessContext& context);
 std::string GetStoreDirectory(const StoreLocation& location, uint64_t run_id,
                               const std::string& output_directory);
 
-// Whether `job` may delete from the store. Any other is that of a directory from which its own was copied.
+// Whether `job` may delete from a store outside its output directory. Any other is that of a directory from
+// which its own was copied.
 bool IsStoreOwner(const JobDescription& job, const StoreLocation& location);
+// Returns the store that `job` owns on the same host and file system.
+StoreLocation MakeOwnedTwin(const JobDescription& job, StoreLocation location);
 // Appends those of `other_locations` that `locations` lacks.
 void MergeStoreLocations(std::vector<StoreLocation>& locations,
                          const std::vector<StoreLocation>& other_locations);
 
+// Whether the site with `index` has had a store on a host that has no gateway any more.
+bool HasUnservedStore(const JobDescription& job, SiteIndex index);
+
 // The further paths at which a gateway looks for its site's blobs. They need not exist.
 struct EarlierStores {
   std::vector<std::string> owned_paths, foreign_paths;
-  bool has_other_hosts = false;  // Some are on hosts that have no gateway any more.
+  bool has_other_hosts = false;  // As HasUnservedStore.
 };
 EarlierStores ListEarlierStores(const ProcessContext& context);
 

@@ -95,7 +95,10 @@ struct StoreDirective {
   uint64_t sequence = 0;
   std::vector<BlobFile> deleted_files;
   bool requests_listing = false;  // Later reports have has_more_files until a new listing has ended.
-  METACOMM_FIELDS(gateway, session, sequence, deleted_files, requests_listing)
+  // Every unit has its outcome. Writes wait, and reports have has_more_files until those in progress have
+  // ended.
+  bool holds_writes = false;
+  METACOMM_FIELDS(gateway, session, sequence, deleted_files, requests_listing, holds_writes)
 };
 
 // The index of an alternative is its tag on the wire: append only.

@@ -166,6 +166,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"earlier_origins", job.earlier_origins},
                                    {"is_origin_unchecked", job.is_origin_unchecked},
                                    {"origin_inode", job.origin_inode},
+                                   {"origin_birth_time", job.origin_birth_time},
                                    {"metacomm_path", job.metacomm_path},
                                    {"stores", job.stores},
                                    {"store_salt", job.store_salt},
@@ -221,6 +222,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.origin_alias = document.value("origin_alias", "");
     job.earlier_origins = document.value("earlier_origins", job.earlier_origins);
     job.is_origin_unchecked = document.value("is_origin_unchecked", false);
+    job.origin_birth_time = document.value("origin_birth_time", uint64_t{0});
     job.origin_inode = document.value("origin_inode", uint64_t{0});
     job.metacomm_path = document.value("metacomm_path", "");
     job.stores = document.value("stores", job.stores);

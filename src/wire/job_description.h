@@ -78,9 +78,9 @@ struct StoreLocation {
 
   std::string site;  // Its name.
   Access access = kLocal;
-  std::string host;  // Empty with kOutputDirectory or kManual.
+  std::string host;  // Empty with kManual.
   Parent parent = kOutputDirectory;
-  std::string directory;  // Of that setting. With kSsh, it may be relative to the login directory.
+  std::string directory;  // That parent. With kSsh, it may be relative to the login directory.
   uint64_t directory_salt = 0, store_salt = 0;  // Of the job that owns the store.
   bool operator==(const StoreLocation&) const = default;
   METACOMM_FIELDS(site, access, host, parent, directory, directory_salt, store_salt)
@@ -161,6 +161,8 @@ struct JobDescription {
   uint64_t store_salt = 0;
   std::vector<StoreLocation> stores;  // Of this launch, and then of the earlier ones.
   uint64_t origin_inode = 0;          // Of the output directory. A rename keeps it, and a copy does not.
+  uint64_t origin_birth_time =
+      0;  // Likewise, in nanoseconds, or 0. Two file systems may use one inode number.
   // No replica has answered the launcher, so each refuses the launch if it serves another directory.
   bool is_origin_unchecked = false;
   std::string metacomm_path;    // At the master's site, which may have got a portable build.

@@ -10,6 +10,7 @@
 #include "launcher/stores/run_stores.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
+#include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_query.h"
 #include "wire/directory_layout.h"
 
@@ -46,6 +47,11 @@ void CheckNoHolderRunsJob(const Path& output_directory, const RunStores& stores)
 int RunClean(const std::string& output_directory, bool removes_shared_stores) {
   CheckOutputDirectory(output_directory);
   RunStores stores(output_directory);
+  if (ReadHolderState(output_directory).IsReplica() || !ReadRunFile(output_directory)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} has only a copy of the log; give this command for {}", output_directory,
+                            stores.job().GetOriginLocation()));
+  }
   CheckNoHolderRunsJob(output_directory, stores);
   if (!removes_shared_stores &&
       (!IsLaunchedDirectory(output_directory, stores.job()) || FindOriginalDirectory(output_directory))) {

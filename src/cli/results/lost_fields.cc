@@ -89,7 +89,7 @@ bool CheckStoredFieldsExist(const std::string& output_directory) {
       SurveyStoredFields(results, state.saved_units.Subtract(ListCleanedUnits(output_directory, state)),
                          FetchRequest::kFind, silent_sites);
   for (const std::string& cause : survey.causes)
-    fmt::print(stderr, "metacomm: warning: stored fields are unavailable: {}\n", cause);
+    fmt::print(stderr, "metacomm: warning: stored fields are unconfirmed: {}\n", cause);
   const std::string remedy = fmt::format(
       "`metacomm retry {} --lost-fields`, and then this command, computes them again", output_directory);
   if (!survey.abandoned_units.empty()) {

@@ -146,7 +146,9 @@ bool MasterStoreService::HandleMessage(uint16_t gateway_index, const Message& me
     // A run with only temporary fields needs the room, and its given-up results have no stored field.
     if (ReadsPayloads() && has_site_field_) collector_.KeepGivenUpBlobs();
     collector_.SetFollowingSiteProgress(log_.GetFollowingSiteProgress());
-    send_(gateway_index, EncodeStoreMessage(collector_.HandleReport(*report, now)));
+    StoreDirective directive = collector_.HandleReport(*report, now);
+    directive.holds_writes = finished_job_ == DescribeJobExtent();
+    send_(gateway_index, EncodeStoreMessage(directive));
     UpdateFullStores(now);
     StopIfStoresAreFull(now);
   } else {
@@ -170,12 +172,23 @@ void MasterStoreService::UpdateFullStores(TimePoint now) {
 void MasterStoreService::StopIfStoresAreFull(TimePoint now) {
   std::vector<std::string> descriptions;
   std::string field_name;
+  uint64_t refused_size = UINT64_MAX;  // The smallest.
+  for (size_t site = 0; site < context_.job.sites.size(); ++site) {
+    if (const StoreUsage usage = collector_.GetUsage(site); !usage.refused_field.empty())
+      refused_size = std::min(refused_size, usage.refused_size);
+  }
   bool is_full = !finish_time_ && !state_.steering.is_paused;
   for (size_t site = 0; is_full && site < context_.job.sites.size(); ++site) {
     const StoreUsage usage = collector_.GetUsage(site);
     if (usage.refused_field.empty()) {
+      // A study starts no member at a site that lacks the room, so that site refuses nothing.
+      const SiteLoad& load = sites_[site].load;
+      const bool is_idle_without_room =
+          sites_[site].IsActive() && load.running_count + load.backlog_count == 0 &&
+          !collector_.HasPendingDeletions(site) &&
+          usage.capacity - std::min(usage.capacity, usage.used_size - usage.copy_size) < refused_size;
       is_full =
-          sites_[site].is_retired || sites_[site].is_draining ||
+          is_idle_without_room || sites_[site].is_retired || sites_[site].is_draining ||
           (context_.job.sites[site].worker_count == 0 && sites_[site].load.worker_count == 0) ||
           (sites_[site].load.usable_count == 0 && HasFailedInLaunch(state_, context_.job.sites[site].name));
       continue;
@@ -204,6 +217,7 @@ void MasterStoreService::StopIfStoresAreFull(TimePoint now) {
 bool MasterStoreService::FinishCollection() {
   const TimePoint now = loop_.GetTime();
   if (!finish_time_) finish_time_ = now;
+  finished_job_ = DescribeJobExtent();
   if (!ReadsPayloads() || now >= *finish_time_ + kFinalCollectionTimeout) return true;
   if (is_scanning_ || !initial_units_.empty()) {
     settled_time_.reset();

@@ -55,6 +55,11 @@ class MasterStoreService : public MasterStore {
   void RecordStoredFields(uint64_t unit_id, const std::vector<StoredField>& fields);
   // Reads the results of `units` from the log in the background.
   void ScanSavedResults(const RangeSet& units);
+  // It changes if any unit gets or loses an outcome, or is added.
+  using JobExtent = std::array<uint64_t, 3>;
+  JobExtent DescribeJobExtent() const {
+    return {state_.CountNeededUnits(), state_.saved_units.size(), state_.generations.GetGeneration()};
+  }
   void PinReferenceUnit();
   void UpdateFullStores(TimePoint now);
   void StopIfStoresAreFull(TimePoint now);
@@ -77,6 +82,7 @@ class MasterStoreService : public MasterStore {
   bool is_scanning_ = false;
   std::set<SiteIndex> storing_sites_;  // Of the saved results.
   std::optional<TimePoint> finish_time_, settled_time_, full_time_;
+  std::optional<JobExtent> finished_job_;         // At the latest FinishCollection.
   std::map<SiteIndex, TimePoint> refusal_times_;  // Since which a store is full, without garbage.
   uint64_t full_saved_count_ = 0;
   std::atomic<bool> is_destroyed_ = false;

@@ -25,7 +25,11 @@ ExecutionOutcome StoreResultFields(StoreConnection& store, const Type& type, Byt
     return success;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDiskFull && error.code() != ErrorCode::kSystem) throw;
-    return {ExecutionOutcome::Kind::kHostFault, error.what()};
+    // A full store costs no attempt. The master learns of it from the store's report.
+    if (error.code() == ErrorCode::kDiskFull) LogMessage(error.what());
+    return {error.code() == ErrorCode::kDiskFull ? ExecutionOutcome::Kind::kUnstarted
+                                                 : ExecutionOutcome::Kind::kHostFault,
+            error.what()};
   }
 }
 

@@ -21,8 +21,9 @@ StoreLocation DescribeGatewayStore(const SiteConfig& site, const JobDescription&
     location.parent = StoreLocation::kStoreDirectory;
     location.directory = site.store_directory;
   } else if (is_manual || (is_on_origin && (site.directory.empty() || index == job.origin_site))) {
-    if (!is_manual) location.access = StoreLocation::kLocal;
-    return location;
+    if (is_manual) return location;
+    location.access = StoreLocation::kLocal;
+    location.directory = job.origin_directory;
   } else {
     location.parent = StoreLocation::kSiteDirectory;
     location.directory = is_on_origin ? std::filesystem::absolute(site.directory) : GetSiteDirectory(site);

@@ -156,14 +156,14 @@ void CheckCopyMayShareJob(const Path& output_directory, const Path& original, co
                           output_directory.string(), original.string()));
 }
 
-// The hosts of a manual site take their store from their own job directory.
-void CheckCopySharesNoField(const Path& output_directory, const JobDescription& job) {
-  if (!HasSiteFields(ReadStoreState(output_directory))) return;
-  throw Error(
-      ErrorCode::kInvalidArgument,
-      fmt::format("{0} is a copy of {1}, and would delete its stored fields at a manual site. Use a new "
-                  "output directory, or add --adopt to move the run from {1} to {0}",
-                  output_directory.string(), job.GetOriginLocation()));
+// The hosts of a manual site have a job directory of their own, so a copy would share their stores and
+// replicas.
+void CheckCopyMayShareManualSite(const Path& output_directory, const JobDescription& job) {
+  if (job.replica_hosts.empty() && !HasSiteFields(ReadStoreState(output_directory))) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("{0} is a copy of {1}, and would change its results at a manual site. Use a new "
+                          "output directory, or add --adopt to move the run from {1} to {0}",
+                          output_directory.string(), job.GetOriginLocation()));
 }
 
 // The holders whose copies the directory needs: its log's voters, or any replica if it has no log.
@@ -254,6 +254,7 @@ std::optional<Path> FindOriginalDirectory(const Path& output_directory) {
 void ContinueJob(const Path& output_directory, const Path& job_directory, bool adopts_run, Config& config) {
   const Path own_directory = output_directory / kJobDirectory;
   config.settings.origin_directory = output_directory;
+  config.settings.origin_birth_time = ReadBirthTime(output_directory);
   config.settings.origin_inode = ReadInode(output_directory);
   config.settings.origin_host = GetHostName();
   if (!HasJob(output_directory) || !fs::exists(own_directory / kConfigFile)) {
@@ -310,9 +311,10 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
     if (!has_manual_site) {
       config.settings.store_salt = GenerateRandomNumber();
     } else if (own_job.GetOriginLocation() != config.settings.GetOriginLocation()) {
-      CheckCopySharesNoField(output_directory, own_job);
+      CheckCopyMayShareManualSite(output_directory, own_job);
     }
   }
+  AddOwnedTwins(config.settings);
   CheckReplicasAreKept(output_directory, stored, config);
 }
 

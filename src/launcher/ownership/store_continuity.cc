@@ -1,5 +1,8 @@
 #include "launcher/ownership/store_continuity.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "launcher/takeover/holder_directory.h"
@@ -23,8 +26,23 @@ void MoveSitesToFront(const std::vector<std::string>& names, JobDescription& job
 
 }  // namespace
 
+uint64_t ReadBirthTime(const Path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  return static_cast<uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
 bool IsLaunchedDirectory(const Path& output_directory, const JobDescription& job) {
-  return job.origin_inode == 0 || job.origin_inode == ReadInode(output_directory);
+  return (job.origin_inode == 0 || job.origin_inode == ReadInode(output_directory)) &&
+         (job.origin_birth_time == 0 || job.origin_birth_time == ReadBirthTime(output_directory));
+}
+
+void AddOwnedTwins(JobDescription& job) {
+  for (const StoreLocation& location : std::vector(job.stores)) {
+    if (location.parent != StoreLocation::kOutputDirectory && location.access != StoreLocation::kManual)
+      MergeStoreLocations(job.stores, {MakeOwnedTwin(job, location)});
+  }
 }
 
 void AddLaterSites(const JobDescription& later_job, JobDescription& job) {

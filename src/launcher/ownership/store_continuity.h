@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+// Returns 0 if the file system does not keep it.
+uint64_t ReadBirthTime(const Path& path);
 // Whether `output_directory` is the very directory of the latest launch of `job`, and no copy or backup of
 // it.
 bool IsLaunchedDirectory(const Path& output_directory, const JobDescription& job);
@@ -14,5 +16,7 @@ bool IsLaunchedDirectory(const Path& output_directory, const JobDescription& job
 // the names of such sites are valid afterwards.
 void AddLaterSites(const JobDescription& later_job, JobDescription& job);
 void AddLoggedSites(const Path& output_directory, JobDescription& job);
+// Gives `job` a store of its own beside each foreign one, for the links that no gateway can make.
+void AddOwnedTwins(JobDescription& job);
 
 }  // namespace metacomm

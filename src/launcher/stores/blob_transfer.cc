@@ -32,16 +32,19 @@ class BlobTransfer {
   }
 
   // Returns the error of a store that has not answered, if blobs remain.
-  std::string AskSite(SiteIndex site) {
+  std::string AskSite(SiteIndex site, StoreSelection selection = StoreSelection::kAll) {
     if (missing_chunks_.empty()) return "";
-    return VisitStores(stores_, site, [&](StoreSession& session) {
-      if (mode_ == FetchRequest::kFind) {
-        FindBlobs(session);
-      } else {
-        ReadBlobs(session);
-      }
-      return missing_chunks_.empty();
-    });
+    return VisitStores(
+        stores_, site,
+        [&](StoreSession& session) {
+          if (mode_ == FetchRequest::kFind) {
+            FindBlobs(session);
+          } else {
+            ReadBlobs(session);
+          }
+          return missing_chunks_.empty();
+        },
+        selection);
   }
 
   const std::map<BlobReference, RangeSet>& missing_chunks() const { return missing_chunks_; }
@@ -109,7 +112,18 @@ std::vector<FetchFailure> TransferSiteBlobs(RunStores& stores, const FetchReques
   for (const BlobReference& reference : request.references) {
     if (reference.site == site) transfer.AddBlob(reference);
   }
-  const std::string error = transfer.AskSite(site);
+  std::string error;
+  std::map<BlobReference, RangeSet> unowned_blobs;
+  if (request.mode == FetchRequest::kFind) {
+    error = transfer.AskSite(site, StoreSelection::kOwned);
+    if (!transfer.missing_chunks().empty() && LinkForeignStores(stores, site))
+      error = transfer.AskSite(site, StoreSelection::kOwned);
+    unowned_blobs = transfer.missing_chunks();
+    if (std::string foreign_error = transfer.AskSite(site, StoreSelection::kForeign); error.empty())
+      error = std::move(foreign_error);
+  } else {
+    error = transfer.AskSite(site);
+  }
   const std::map<BlobReference, std::string> read_errors = transfer.read_errors();
   // A unit at another site may have read it.
   for (size_t other = 0; other < stores.job().sites.size() && request.mode == FetchRequest::kCopy; ++other) {
@@ -126,6 +140,13 @@ std::vector<FetchFailure> TransferSiteBlobs(RunStores& stores, const FetchReques
     } else {
       failures.push_back({reference, true, fmt::format("it is missing or damaged at site {}", name)});
     }
+  }
+  for (const auto& [reference, chunks] : unowned_blobs) {
+    if (transfer.missing_chunks().contains(reference)) continue;
+    failures.push_back({reference, false,
+                        fmt::format("site {} has them only for an earlier output directory of this run; "
+                                    "neither clean nor remove that",
+                                    name)});
   }
   return failures;
 }

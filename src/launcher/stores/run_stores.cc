@@ -2,19 +2,19 @@
 
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "launcher/config/placement.h"
 #include "launcher/config/store_locations.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/stores/store_session.h"
-#include "launcher/takeover/holder_directory.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
-bool IsVisibleStore(const std::string& path) {
-  std::error_code error;
-  return std::filesystem::exists(path, error);
+// Whether `path` is the directory that a gateway on `host` has used, or a copy of it.
+bool IsStoreOfHost(const std::string& path, const std::string& host) {
+  return BlobDirectory(GetPosixFileSystem(), path).ReadOwners().contains(host);
 }
 
 // Returns an empty string if `use_session` has returned true, or if every store has answered.
@@ -52,28 +52,31 @@ std::string VisitEndpoints(RunStores& stores, SiteIndex site,
 RunStores::RunStores(const Path& output_directory)
     : output_directory_(output_directory), local_stores_(output_directory) {}
 
-StoreEndpoint RunStores::FindLocalEndpoint(const StoreLocation& location) const {
-  StoreEndpoint endpoint{.path = GetStoreDirectory(location, local_stores_.run_id, output_directory_),
-                         .is_owned = IsStoreOwner(job(), location),
-                         .is_in_output_directory = location.parent == StoreLocation::kOutputDirectory};
-  const std::string own_path = endpoint.path;
-  std::string host = location.host;
-  // A replica's directory and a given-up one have no stores.
-  if (endpoint.is_in_output_directory && !IsVisibleStore(own_path) &&
-      (!ReadRunFile(output_directory_) || ReadHolderState(output_directory_).IsReplica())) {
-    endpoint.path = GetStoreDirectory(location, local_stores_.run_id, job().origin_directory);
-    endpoint.is_owned = false;
-    host = job().origin_host;
+std::vector<StoreEndpoint> RunStores::ListLocalEndpoints(const StoreLocation& location) const {
+  const bool is_in_output_directory = location.parent == StoreLocation::kOutputDirectory;
+  const std::string path = GetStoreDirectory(location, local_stores_.run_id, output_directory_);
+  std::vector<StoreEndpoint> endpoints = {
+      {.path = path,
+       .is_owned = is_in_output_directory || IsStoreOwner(job(), location),
+       .is_in_output_directory = is_in_output_directory}};
+  // A replica's directory has no such store, and neither has one that has adopted the run.
+  if (std::error_code is_missing;
+      is_in_output_directory && !location.directory.empty() &&
+      !std::filesystem::equivalent(location.directory, output_directory_, is_missing)) {
+    endpoints.push_back({.path = GetStoreDirectory(location, local_stores_.run_id, location.directory),
+                         .is_owned = false,
+                         .is_in_output_directory = true});
   }
+  StoreEndpoint& last = endpoints.back();
   if (location.access == StoreLocation::kManual) {
     // What this host has may be an outdated copy of it.
-    endpoint.error = fmt::format("it is started manually, so copy its store to {}", own_path);
-  } else if (!host.empty() && host != GetHostName() &&
-             !BlobDirectory(GetPosixFileSystem(), endpoint.path).ReadOwners().contains(host)) {
-    endpoint.error =
-        fmt::format("it has the store {} on host {}; give this command there", endpoint.path, host);
+    last.error = fmt::format("it is started manually, so copy its store to {}", path);
+  } else if (location.host != GetHostName() && !IsStoreOfHost(path, location.host) &&
+             !IsStoreOfHost(last.path, location.host)) {
+    last.error =
+        fmt::format("it has the store {} on host {}; give this command there", last.path, location.host);
   }
-  return endpoint;
+  return endpoints;
 }
 
 StoreEndpoint RunStores::FindRemoteEndpoint(StoreLocation location) {
@@ -93,10 +96,18 @@ StoreEndpoint RunStores::FindRemoteEndpoint(StoreLocation location) {
   const SiteConfig& site = sites_.at(location.site);
   // The testbed moves with the output directory.
   if (site.emulation && location.parent == StoreLocation::kSiteDirectory) location.directory = site.directory;
-  if (site.launcher == LauncherKind::kBatch && location.host == GetHostName()) location.host.clear();
+  if (site.launcher == LauncherKind::kBatch && location.host == GetHostName()) {
+    location.host.clear();
+    location.directory = Path(GetEnvironmentVariable("HOME")) / location.directory;
+  }
   return {.host = location.host,
           .path = GetStoreDirectory(location, local_stores_.run_id, ""),
           .is_owned = is_owned};
+}
+
+std::vector<StoreEndpoint> RunStores::ListLocationEndpoints(const StoreLocation& location) {
+  if (location.access == StoreLocation::kSsh) return {FindRemoteEndpoint(location)};
+  return ListLocalEndpoints(location);
 }
 
 std::vector<StoreEndpoint> RunStores::ListEndpoints(SiteIndex site) {
@@ -106,9 +117,12 @@ std::vector<StoreEndpoint> RunStores::ListEndpoints(SiteIndex site) {
   std::vector<StoreEndpoint> endpoints;
   for (const StoreLocation& location : locations) {
     if (location.site != GetSiteName(site)) continue;
-    StoreEndpoint endpoint =
-        location.access == StoreLocation::kSsh ? FindRemoteEndpoint(location) : FindLocalEndpoint(location);
-    if (std::ranges::count(endpoints, endpoint) == 0) endpoints.push_back(std::move(endpoint));
+    const StoreLocation twin = MakeOwnedTwin(job(), location);
+    for (StoreEndpoint& endpoint : ListLocationEndpoints(location)) {
+      if (!endpoint.is_owned && !endpoint.is_in_output_directory && std::ranges::count(locations, twin) != 0)
+        endpoint.twin_path = ListLocationEndpoints(twin).front().path;
+      if (std::ranges::count(endpoints, endpoint) == 0) endpoints.push_back(std::move(endpoint));
+    }
   }
   if (endpoints.empty())
     endpoints.push_back({.error = "the configuration no longer has it; add it, and repeat `metacomm run`"});
@@ -123,15 +137,35 @@ CommandLine RunStores::MakeCommand(SiteIndex site, const StoreEndpoint& endpoint
 }
 
 std::string VisitStores(RunStores& stores, SiteIndex site,
-                        const std::function<bool(StoreSession&)>& use_session) {
+                        const std::function<bool(StoreSession&)>& use_session, StoreSelection selection) {
   return VisitEndpoints(
-      stores, site, [](const StoreEndpoint&) { return true; },
+      stores, site,
+      [&](const StoreEndpoint& endpoint) {
+        return selection == StoreSelection::kAll ||
+               endpoint.is_owned == (selection == StoreSelection::kOwned);
+      },
       [&](StoreSession& session, const StoreEndpoint&) { return use_session(session); });
+}
+
+bool LinkForeignStores(RunStores& stores, SiteIndex site) {
+  bool has_twin = false;
+  VisitEndpoints(
+      stores, site, [](const StoreEndpoint& endpoint) { return !endpoint.twin_path.empty(); },
+      [&](StoreSession& session, const StoreEndpoint& endpoint) {
+        session.SendQuery(
+            {.kind = StoreQuery::kLinkBlobs, .request_part = SharedBytes::Copy(AsBytes(endpoint.twin_path))});
+        session.ReceiveAnswer();
+        has_twin = true;
+        return false;
+      });
+  return has_twin;
 }
 
 CleanReport CleanStores(RunStores& stores, bool removes_shared_stores) {
   CleanReport report{RemoveStore(stores.local_stores().GetFetchedStore())};
   const auto is_selected = [&](const StoreEndpoint& endpoint) {
+    // The store of another output directory goes with that directory.
+    if (endpoint.is_in_output_directory) return endpoint.is_owned;
     report.has_shared_stores |= !endpoint.is_owned && !removes_shared_stores;
     return endpoint.is_owned || removes_shared_stores;
   };

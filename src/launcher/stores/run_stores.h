@@ -16,6 +16,7 @@ struct StoreEndpoint {
   std::string error;  // If not empty, why a blob that `path` lacks may still exist.
   bool is_owned = true;
   bool is_in_output_directory = false;
+  std::string twin_path;  // Of a foreign store, if the run has one of its own beside it.
   bool operator==(const StoreEndpoint&) const = default;
 };
 
@@ -32,7 +33,8 @@ class RunStores {
   CommandLine MakeCommand(SiteIndex site, const StoreEndpoint& endpoint);
 
  private:
-  StoreEndpoint FindLocalEndpoint(const StoreLocation& location) const;
+  std::vector<StoreEndpoint> ListLocalEndpoints(const StoreLocation& location) const;
+  std::vector<StoreEndpoint> ListLocationEndpoints(const StoreLocation& location);
   StoreEndpoint FindRemoteEndpoint(StoreLocation location);
 
   const Path output_directory_;
@@ -41,10 +43,15 @@ class RunStores {
   std::map<std::string, SiteConfig> sites_;
 };
 
+enum class StoreSelection : uint8_t { kAll, kOwned, kForeign };
+
 // Calls `use_session` for the site's stores in turn, until it returns true. Otherwise returns the error of
 // the first store that has not answered, or an empty string.
 std::string VisitStores(RunStores& stores, SiteIndex site,
-                        const std::function<bool(StoreSession&)>& use_session);
+                        const std::function<bool(StoreSession&)>& use_session,
+                        StoreSelection selection = StoreSelection::kAll);
+// Links the blobs of the site's foreign stores into their twins. Returns false if there is none.
+bool LinkForeignStores(RunStores& stores, SiteIndex site);
 
 struct CleanReport {
   uint64_t removed_size = 0;

@@ -1,5 +1,6 @@
 #include "launcher/stores/store_session.h"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -7,6 +8,7 @@
 #include <unordered_set>
 
 #include "base/checksum.h"
+#include "base/files/private_directory.h"
 #include "base/system/blocking_write.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_access.h"
@@ -76,6 +78,7 @@ class StoreResponder {
     try {
       if (query.kind == StoreQuery::kVerifyBlob) return {VerifyBlob(query.id)};
       if (query.kind == StoreQuery::kFindBlobs) return {.found_indices = FindBlobs(query.request_part)};
+      if (query.kind == StoreQuery::kLinkBlobs) return LinkBlobs(std::string(AsText(query.request_part)));
       if (query.kind == StoreQuery::kRemoveStore) return RemoveOwnedStore(query.request_part);
       const std::optional<BlobChunk> chunk = directory_.ReadChunk(query.id, query.index);
       if (!chunk) return {};
@@ -108,6 +111,14 @@ class StoreResponder {
       if (keys_.contains(keys[index])) indices.Insert(index);
     }
     return indices;
+  }
+
+  StoreAnswer LinkBlobs(const std::string& path) const {
+    if (!directory_.HasEntries()) return {};
+    umask(077);
+    ClaimPrivateDirectory(path, "directory");
+    BlobDirectory(GetPosixFileSystem(), path, {.foreign_paths = {directory_.path()}}).LinkForeignBlobs();
+    return {};
   }
 
   StoreAnswer RemoveOwnedStore(const SharedBytes& serialized_owners) const {

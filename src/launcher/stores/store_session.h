@@ -12,13 +12,22 @@ namespace metacomm {
 constexpr const char* kServeStoreCommand = "serve-store";
 
 struct StoreQuery {
-  enum Kind : uint8_t { kReadChunk, kVerifyBlob, kRemoveStore, kExtendRequest, kRunRequest, kFindBlobs };
+  enum Kind : uint8_t {
+    kReadChunk,
+    kVerifyBlob,
+    kRemoveStore,
+    kExtendRequest,
+    kRunRequest,
+    kFindBlobs,
+    kLinkBlobs
+  };
   Kind kind = kReadChunk;
   BlobId id;
   uint64_t index = 0;
   // kExtendRequest, which has no answer, has a part of the request. kFindBlobs has a vector of
   // ComputeBlobKey. kRemoveStore has the set of the origin locations that may own the store, or nothing for
   // any owner.
+  // kLinkBlobs has the path of the store that gets the links.
   SharedBytes request_part;
   METACOMM_FIELDS(kind, id, index, request_part)
 };

@@ -131,6 +131,8 @@ class ForegroundRun {
     job.earlier_origins = job.ListOriginLocations();
     job.origin_host = GetHostName();
     job.origin_directory = directory_;
+    job.origin_birth_time = config.settings.origin_birth_time;
+    job.origin_inode = config.settings.origin_inode;
     files[kJobFile] = FormatJobDescription(job);
     WriteJobFiles(directory_ / kJobDirectory, files);
     std::filesystem::remove(directory_ / kLaunchPlanFile);

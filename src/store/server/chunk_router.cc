@@ -30,6 +30,7 @@ void ChunkRouter::ReadDisk(const Key& key) {
       [this, chunk, key, read_id = search.read_id](const std::optional<Error>& failure) {
         if (!searches_.contains(key) || searches_.at(key).read_id != read_id) return;
         if (const std::optional<BlobChunk>& found = *chunk) return Finish(key, ChunkReply::kFound, *found);
+        if (failure) store_.SetReadError(true);
         HandleDiskMiss(key, failure.has_value());
       });
 }

@@ -86,11 +86,28 @@ void LocalStore::ListFiles() {
         for (const BlobFile& file : listed_files) AddFile(file);
         if (failure) return;
         unfinished_writes_ = std::move(listing->unfinished_writes);
-        disk_size_ = usage_.used_size + listing->free_size;
+        SetFreeSize(listing->free_size);
         ReviseRefusal();
         for (size_t index = 0; index < context_.job.sites[context_.site].gateways.size(); ++index)
           AnnounceToSibling({context_.site, static_cast<uint16_t>(index)});
       });
+}
+
+// Other stores and programs may fill the same disk.
+void LocalStore::MeasureDisk() {
+  if (std::exchange(is_measuring_, true)) return;
+  const auto free_size = std::make_shared<uint64_t>();
+  RunTask([this, free_size](const BlobDirectory&) { *free_size = environment_.MeasureFreeSpace(path_); },
+          [this, free_size](const std::optional<Error>& failure) {
+            is_measuring_ = false;
+            if (!failure) SetFreeSize(*free_size);
+          });
+}
+
+// A tenth of a small disk is left to the log, the spool and the scratch directories.
+void LocalStore::SetFreeSize(uint64_t free_size) {
+  disk_size_ = usage_.used_size + free_size;
+  spare_disk_size_ = std::max(spare_disk_size_, std::min(disk_size_ / 10, kMaxSpareDiskSize));
 }
 
 void LocalStore::AnnounceToSibling(GatewayId sibling) {
@@ -150,22 +167,26 @@ void LocalStore::RemoveFile(const BlobFile& file) {
 }
 
 void LocalStore::RecordRefusal(uint64_t size, const std::string& field_name) {
-  refused_size_ = size;
+  usage_.refused_size = size;
   usage_.refused_field = field_name;
 }
 
 void LocalStore::ReviseRefusal() {
-  if (HasRoomForOriginal(refused_size_)) usage_.refused_field.clear();
+  if (HasRoomForOriginal(usage_.refused_size)) usage_.refused_field.clear();
 }
 
-// A tenth of a small disk is left to the log, the spool and the scratch directories.
+void LocalStore::RecordStoredField(const std::string& field_name) {
+  if (field_name == usage_.refused_field) usage_.refused_field.clear();
+}
+
 uint64_t LocalStore::GetCapacity() const {
   const uint64_t store_size = context_.job.sites[context_.site].store_size;
   return std::min(store_size == 0 ? UINT64_MAX : store_size,
-                  disk_size_ - std::min(disk_size_ / 10, kMaxSpareDiskSize));
+                  disk_size_ - std::min(disk_size_, spare_disk_size_));
 }
 
 bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
+  MeasureDisk();
   if (!HasRoomForOriginal(size)) {
     RecordRefusal(size, field_name);
     return false;
@@ -174,7 +195,6 @@ bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
   while (!HasRoom(size)) RemoveFile(evicted_files.emplace_back(*copies_.begin()));
   if (!evicted_files.empty()) DeleteFiles(evicted_files);
   reserved_size_ += size;
-  if (field_name == usage_.refused_field) usage_.refused_field.clear();
   return true;
 }
 

@@ -37,8 +37,14 @@ class LocalStore {
   // Evicts copies if that makes room. Returns false, and remembers the field, if the store is full.
   bool ReserveSpace(uint64_t size, const std::string& field_name);
   void ReleaseSpace(uint64_t size) { reserved_size_ -= size; }
-  // The refusal lasts until a write of `size` bytes would find room.
+  // The refusal lasts until a write of `size` bytes would find room, or a write of that field has succeeded.
   void RecordRefusal(uint64_t size, const std::string& field_name);
+  void RecordStoredField(const std::string& field_name);
+  bool HasReservations() const { return reserved_size_ > 0; }
+  // After a failed read, each write is read back until one passes, so that a store which cannot be read gets
+  // no more blobs.
+  bool has_read_error() const { return has_read_error_; }
+  void SetReadError(bool has_error) { has_read_error_ = has_error; }
   // Call it from the completion of a task, so that an earlier listing does not undo it.
   void AddFile(const BlobFile& file);
   // Keeps a chunk from another site if there is room.
@@ -59,6 +65,8 @@ class LocalStore {
 
  private:
   void ListFiles();
+  void MeasureDisk();
+  void SetFreeSize(uint64_t free_size);
   void RemoveFile(const BlobFile& file);
   uint64_t GetCapacity() const;
   bool HasRoomForOriginal(uint64_t size) const {
@@ -72,7 +80,7 @@ class LocalStore {
   const EarlierStores earlier_stores_ = ListEarlierStores(context_);
   StoreEnvironment& environment_;
   bool is_open_ = false, is_listed_ = false, is_listing_ = false, is_passive_ = false;
-  bool is_final_listing_due_ = false;
+  bool is_final_listing_due_ = false, is_measuring_ = false, has_read_error_ = false;
   TimePoint next_listing_time_, task_progress_time_;
   size_t task_count_ = 0;                     // Of those that have not ended.
   std::atomic<uint32_t> progress_count_ = 0;  // Since the latest Tick.
@@ -82,8 +90,8 @@ class LocalStore {
   std::set<UnfinishedWrite> unfinished_writes_;  // Of the previous listing.
   StoreUsage usage_;                             // Without the reserved size and the capacity.
   uint64_t reserved_size_ = 0;
-  uint64_t refused_size_ = 0;        // Of usage_.refused_field.
   uint64_t disk_size_ = UINT64_MAX;  // The files and the free space, at the latest measurement.
+  uint64_t spare_disk_size_ = 0;     // It does not shrink when others fill the disk.
   std::set<uint16_t> sharing_gateways_;
 };
 

@@ -103,7 +103,8 @@ void StoreServer::SendReport() {
   }
   report_->is_passive = store_.is_passive();
   report_->has_more_files =
-      !store_.is_passive() && (store_.HasUnreportedFiles() || store_.IsListing() || is_deleting_);
+      !store_.is_passive() && (store_.HasUnreportedFiles() || store_.IsListing() || is_deleting_ ||
+                               (writes_.is_held() && store_.HasReservations()));
   report_->usage = store_.GetUsage();
   report_time_ = environment_.GetTime() + resend_delay_;
   if (!master_connections_.empty())
@@ -127,6 +128,7 @@ void StoreServer::HandleDirective(const StoreDirective& directive) {
   if (!report_ || directive.sequence != report_->sequence) return;
   report_.reset();
   if (std::exchange(session_, directive.session) != directive.session) store_.RestartReports();
+  writes_.SetHeld(directive.holds_writes);
   if (directive.requests_listing) store_.RequestFinalListing();
   const bool has_backlog =
       !store_.is_passive() && (store_.HasUnreportedFiles() || directive.requests_listing);

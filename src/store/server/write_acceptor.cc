@@ -22,13 +22,13 @@ void WriteAcceptor::HandleRequest(uint64_t connection, const WriteRequest& reque
     throw Error(ErrorCode::kProtocol, fmt::format("a blob has the invalid size {}", request.id.size));
   EndWrite(connection);
   writes_[connection] = {request};
-  if (store_.is_listed() && request.token == context_.incarnation) return StartWrite(connection);
+  if (store_.is_listed() && !is_held_ && MayWriteDirectly(request)) return StartWrite(connection);
   waiting_connections_.push_back(connection);
   StartWrites();
 }
 
 void WriteAcceptor::StartWrites() {
-  while (store_.is_listed() && !waiting_connections_.empty() &&
+  while (store_.is_listed() && !is_held_ && !waiting_connections_.empty() &&
          window_chunk_count_ + kUploadWindowChunkCount <= kMaxUploadedChunkCount) {
     const uint64_t connection = waiting_connections_.front();
     waiting_connections_.pop_front();
@@ -48,7 +48,7 @@ void WriteAcceptor::StartWrite(uint64_t connection) {
                                .message = fmt::format("{} of {} are in use", FormatSize(usage.used_size),
                                                       FormatSize(usage.capacity))});
   }
-  if (request.token == context_.incarnation)
+  if (MayWriteDirectly(request))
     return environment_.SendStoreMessage(connection,
                                          WriteReply{request.write_id, WriteReply::kWriteDirectly});
   write.upload = std::make_shared<Upload>();
@@ -97,10 +97,18 @@ void WriteAcceptor::CommitUpload(uint64_t connection, const WriteRequest& reques
     }
     // A listing that has missed the file must end before it is added.
     return [this, connection, request, failure] {
-      store_.RunTask([](const BlobDirectory&) {},
-                     [this, connection, request, failure](const std::optional<Error>&) {
-                       HandleWrittenChunk(connection, request, request.id.CountChunks() - 1, failure);
-                     });
+      const bool reads_back = !failure && store_.has_read_error();
+      store_.RunTask(
+          [reads_back, id = request.id](const BlobDirectory& directory) {
+            if (reads_back && !directory.ReadChunk(id, 0))
+              throw Error(ErrorCode::kSystem, "a new blob is damaged in " + directory.path());
+          },
+          [this, connection, request, failure, reads_back](const std::optional<Error>& read_failure) {
+            if (reads_back) store_.SetReadError(read_failure.has_value());
+            if (reads_back && read_failure) store_.AddFile({request.id});
+            HandleWrittenChunk(connection, request, request.id.CountChunks() - 1,
+                               reads_back ? read_failure : failure);
+          });
     };
   });
 }
@@ -108,7 +116,10 @@ void WriteAcceptor::CommitUpload(uint64_t connection, const WriteRequest& reques
 void WriteAcceptor::HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,
                                        const std::optional<Error>& failure) {
   const bool is_stored = !failure && index + 1 == request.id.CountChunks();
-  if (is_stored) store_.AddFile({request.id});
+  if (is_stored) {
+    store_.AddFile({request.id});
+    store_.RecordStoredField(request.field_name);
+  }
   const auto write = writes_.find(connection);
   if (write == writes_.end() || write->second.request.write_id != request.write_id) return;
   if (failure) {
@@ -129,6 +140,7 @@ void WriteAcceptor::HandleDirectWriteEnd(uint64_t connection, const DirectWriteE
   uint64_t reserved_size = 0;
   if (const auto write = writes_.find(connection); write != writes_.end()) {
     if (std::exchange(write->second.is_reserved, false)) reserved_size = write->second.request.id.size;
+    if (end.is_stored) store_.RecordStoredField(write->second.request.field_name);
     EndWrite(connection);
   }
   // A gateway that has replaced the granting one may have another directory.

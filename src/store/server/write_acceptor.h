@@ -19,6 +19,9 @@ class WriteAcceptor {
   void HandleDisconnected(uint64_t connection) { EndWrite(connection); }
   // Answers the requests that have waited for the store's listing, or for the end of other uploads.
   void StartWrites();
+  // New requests wait while it is set.
+  void SetHeld(bool is_held) { is_held_ = is_held; }
+  bool is_held() const { return is_held_; }
 
  private:
   // Only disk tasks use it.
@@ -33,6 +36,9 @@ class WriteAcceptor {
     uint64_t received_count = 0;
   };
 
+  bool MayWriteDirectly(const WriteRequest& request) const {
+    return request.token == context_.incarnation && !store_.has_read_error();
+  }
   void StartWrite(uint64_t connection);
   void CommitUpload(uint64_t connection, const WriteRequest& request, const std::shared_ptr<Upload>& upload);
   void HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,
@@ -45,6 +51,7 @@ class WriteAcceptor {
   std::map<uint64_t, Write> writes_;          // By connection.
   std::deque<uint64_t> waiting_connections_;  // In the order of their requests.
   size_t window_chunk_count_ = 0;             // Of all uploads.
+  bool is_held_ = false;
   uint64_t next_writer_id_ = context_.incarnation;
 };
 
