@@ -140,12 +140,14 @@ def store_table_index(output_directory: Path, table: Any) -> None:
     os.replace(file.name, path)
 
 
-def read_table_index(output_directory: Path) -> Any:
-    """Returns None if the rows have no labels."""
+def read_table_index(output_directory: Path) -> bytes:
+    """Returns the argument of decode_table_index, which is empty if the rows have no labels."""
     path = output_directory / TABLE_INDEX_FILE
-    if not path.exists():
-        return None
-    schema, _, data = path.read_bytes().partition(b"\n")
+    return path.read_bytes() if path.exists() else b""
+
+
+def decode_table_index(contents: bytes) -> Any:
+    schema, _, data = contents.partition(b"\n")
     return make_decoder(parse_schema(json.loads(schema)))(data, 0)[0]
 
 

@@ -9,12 +9,14 @@ import json
 import math
 import pathlib
 import sys
+from collections.abc import Container
 from typing import Any
 
 from ._adapters import get_type_name, is_plain_array
-from ._labels import convert_labelled_values
+from ._labels import AttributedNumber, convert_labelled_values
 from ._values import (
     BUILTIN_SCHEMAS,
+    DTYPE_NAMES,
     AnnotatedArray,
     Schema,
     convert_to_array,
@@ -66,7 +68,9 @@ def annotate_times(times: Any) -> AnnotatedArray:
         unit = "D" if unit in "YMW" and times.dtype.kind == "M" else "us"
         times = times.astype(f"{times.dtype.kind}8[{unit}]", casting="safe")
     array = AnnotatedArray(
-        times.view("int64"), TIME_UNITS[unit], attributes={"python_dtype": times.dtype.name}
+        times.astype(times.dtype.name).view("int64"),
+        TIME_UNITS[unit],
+        attributes={"python_dtype": times.dtype.name},
     )
     if times.dtype.kind == "M":
         array.units += " since 1970-01-01"
@@ -140,6 +144,47 @@ def list_coordinates(value: Any) -> tuple[list[str], dict[str, tuple[Any, Any]]]
     return [name], {name: (value.index.to_flat_index(), [name])}
 
 
+def apply_encoding(field: AnnotatedArray, attributes: dict[Any, Any]) -> None:
+    """Applies CF's markers, scale and offset, which an array has in `attrs` unless it is decoded."""
+    import numpy
+
+    values = field.values
+    if values.dtype.kind not in "iuf" or "python_dtype" in field.attributes:
+        return
+    markers: list[Any] = [
+        marker
+        for key in ("_FillValue", "missing_value", "nodatavals")
+        for marker in numpy.ravel(attributes.get(key, ()))
+        if isinstance(marker, (numpy.number, int, float)) and marker == marker
+    ]
+    if values.dtype.kind != "f":
+        limits = numpy.iinfo(values.dtype)
+        markers = [marker for marker in markers if limits.min <= marker <= limits.max and marker % 1 == 0]
+    typed_markers = numpy.array(markers, values.dtype.name)
+    if field.missing_value:
+        typed_markers = numpy.append(numpy.frombuffer(field.missing_value, values.dtype.name), typed_markers)
+    scale, offset = attributes.get("scale_factor", 1), attributes.get("add_offset", 0)
+    if scale != 1 or offset != 0:
+        unpacked = values.astype("f8") * scale + offset
+        field.values = numpy.where(numpy.isin(values, typed_markers), numpy.nan, unpacked)
+        field.missing_value = b""
+    elif markers:
+        field.values = numpy.where(numpy.isin(values, typed_markers), typed_markers[0], values)
+        field.missing_value = typed_markers[0].tobytes()
+
+
+def apply_attributes(field: AnnotatedArray, attributes: dict[Any, Any]) -> AnnotatedArray:
+    """Gives `field` those `attrs` that describe its values."""
+    field.units = field.units or str(attributes.get("units", ""))
+    field.attributes |= {
+        key: str(attributes[key]) for key in ("long_name", "standard_name") if key in attributes
+    }
+    if (calendar := str(attributes.get("calendar", "standard"))) not in ("standard", "gregorian"):
+        field.attributes.setdefault("calendar", calendar)
+    apply_encoding(field, attributes)
+    return field
+
+
 def annotate_labelled_array(name: str, path: str, value: Any) -> dict[str, AnnotatedArray]:
     """Returns the field `name`, whose full name is `path`, and its coordinates."""
     fields = {name: annotate_array(value)}
@@ -150,11 +195,7 @@ def annotate_labelled_array(name: str, path: str, value: Any) -> dict[str, Annot
         coordinate.attributes["coordinate_of"] = path
         sources[f"{name}.{coordinate_name}"] = source
     for field_name, (source, names) in sources.items():
-        field, attributes = fields[field_name], getattr(source, "attrs", {})
-        field.units = field.units or str(attributes.get("units", ""))
-        field.attributes |= {
-            key: str(attributes[key]) for key in ("long_name", "standard_name") if key in attributes
-        }
+        field = apply_attributes(fields[field_name], getattr(source, "attrs", {}))
         if names:
             field.attributes["dimensions"] = "/".join(map(str, names))
     # rioxarray keeps the reference system in a scalar coordinate.
@@ -182,6 +223,8 @@ def annotate_field(name: str, prefix: str, value: Any) -> dict[str, Any]:
         return {name: annotate_record(value, f"{prefix}{name}.")}
     if value is None:
         return {name: math.nan}
+    if isinstance(value, AttributedNumber):
+        return {name: apply_attributes(annotate_array(value.value), value.attrs)}
     if type(value) is list and value and all(isinstance(item, TIME_TYPES) for item in value):
         value = convert_times(value)
     if is_text_sequence(value):
@@ -225,10 +268,41 @@ def is_coordinate(schema: Schema) -> bool:
     return schema[0] == "annotated" and "coordinate_of" in json.loads(schema[2])["attributes"]
 
 
+def widen_integers(schema: Schema) -> Schema | None:
+    """Returns `schema` with doubles in place of its integers, or None if those count the units of a time."""
+    if schema[0] in ("array", "vector"):
+        return schema[0], widen_integers(schema[1]), *schema[2:]
+    if schema[0] != "annotated":
+        return "double" if DTYPE_NAMES.get(schema, "").startswith(("int", "uint")) else schema
+    annotations, widened = json.loads(schema[2]), widen_integers(schema[1])
+    if "python_dtype" in annotations["attributes"]:
+        return None
+    if annotations["missing"] and widened != schema[1]:
+        import numpy
+
+        element = schema[1] if isinstance(schema[1], str) else schema[1][1]
+        marker = numpy.frombuffer(bytes(annotations["missing"]), DTYPE_NAMES[element])
+        annotations["missing"] = list(marker.astype("f8").tobytes())
+    return "annotated", widened, json.dumps(annotations)
+
+
+def widen_rounded_fields(schema: Schema, rounded_names: Container[str], name: str = "") -> Schema:
+    """A field with `precision` has floats, also where it is an integer, as max(0, depth) may be."""
+    if schema[0] != "record":
+        return (widen_integers(schema) or schema) if (name or "value") in rounded_names else schema
+    prefix = name + "." if name else ""
+    return "record", tuple(
+        (key, widen_rounded_fields(field, rounded_names, prefix + (key or f"field_{index}")))
+        for index, (key, field) in enumerate(schema[1])
+    )
+
+
 def apply_declaration(declared: Schema, schema: Schema) -> Schema | None:
     """Returns `declared` with the annotations and coordinates of `schema`, or None if they disagree."""
     if schema[0] == "annotated":
         inner = apply_declaration(declared, schema[1])
+        if inner == "double" != schema[1]:
+            return widen_integers(schema)
         return inner and ("annotated", inner, schema[2])
     if schema[0] != "record":
         is_widened = schema == "int64_t" and declared == "double"
@@ -254,7 +328,7 @@ def prepare_result(result: Any, is_table: bool, is_declared: bool) -> tuple[Sche
     if not is_table and not is_declared:
         return infer_schema(result), result
     if "pandas" in sys.modules:
-        result = convert_labelled_values(result)
+        result = convert_labelled_values(result, keeps_attributes=is_table)
     if is_table:
         result = annotate_result(result)
     return infer_schema(result, is_field=True), result
@@ -264,6 +338,8 @@ def choose_stored_schema(declared: Schema | None, schema: Schema) -> Schema:
     """Raises TypeError unless a result with `schema` is of the declared type, if there is one."""
     if stored := apply_declaration(declared, schema) if declared else schema:
         return stored
+    remedy = "; declare a time or a duration as int" if "python_dtype" in str(schema) else ""
     raise TypeError(
         f"the result has the type {describe_schema(schema)}, and result_type is {describe_schema(declared)}"
+        + remedy
     )

@@ -1,7 +1,16 @@
 """Values of pandas and xarray, which pair elements by their labels. An array pairs them by position."""
 
+import dataclasses
 import sys
 from typing import Any
+
+
+@dataclasses.dataclass
+class AttributedNumber:
+    """An element of a Series or DataArray, with the `attrs` of that."""
+
+    value: Any
+    attrs: dict[Any, Any]
 
 
 def list_axes(value: Any) -> list[Any]:
@@ -58,17 +67,24 @@ def split_by_label(value: Any) -> dict[str, Any]:
     return dict(zip(labels, parts, strict=True))
 
 
-def convert_labelled_values(value: Any) -> Any:
+def convert_labelled_values(value: Any, keeps_attributes: bool) -> Any:
     """Turns labels into field names, except ascending numbers or times, which are coordinates."""
     if isinstance(value, dict):
-        return {name: convert_labelled_values(part) for name, part in value.items()}
+        return {name: convert_labelled_values(part, keeps_attributes) for name, part in value.items()}
     if type(value) is tuple:
-        return tuple(map(convert_labelled_values, value))
+        return tuple(convert_labelled_values(part, keeps_attributes) for part in value)
     series = value.to_series() if type(value).__name__ == "DataArray" and value.ndim == 1 else value
     pandas = sys.modules["pandas"]
     if isinstance(value, pandas.DataFrame) or (
         isinstance(series, pandas.Series)
         and (series.index.inferred_type == "string" or not series.index.is_monotonic_increasing)
     ):
-        return convert_labelled_values(split_by_label(series))
+        parts = split_by_label(series)
+        if keeps_attributes and value.attrs and series.ndim == 1:
+            number_type = sys.modules["numpy"].number
+            parts = {
+                label: AttributedNumber(part, value.attrs) if isinstance(part, number_type) else part
+                for label, part in parts.items()
+            }
+        return convert_labelled_values(parts, keeps_attributes)
     return value

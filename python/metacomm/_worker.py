@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn
 
 from ._checkpoints import loaded_digests
-from ._fields import choose_stored_schema, prepare_result
+from ._fields import choose_stored_schema, prepare_result, widen_rounded_fields
 from ._function import command_line, loading
 from ._function.class_attributes import record_class_attributes
 from ._function.modules import source_finder
@@ -26,6 +26,7 @@ from ._library import (
     library,
 )
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
+from ._shared_inputs import make_copier
 from ._source_lines import exempt_source_lines
 from ._template import write_template_request
 from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
@@ -67,7 +68,8 @@ class Call:
         self.options = header["options"]
         self.decode_row = make_decoder(parse_schema(self.options["input_schema"]))
         self.is_table = header["is_table"]
-        self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
+        shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
+        self.copy_shared: Any = make_copier(dict(shared))
         self.result_types: dict[Schema, tuple[Any, Encoder]] = {}
         self.function, self.identify_type = function, identify_type
         self.arguments = command_line.ObservedArguments(sys.argv)
@@ -81,11 +83,11 @@ class Call:
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
         if self.is_table:
-            return self.function(**row, **self.shared)
+            return self.function(**row, **self.copy_shared())
         if self.options["input_schema"][1][0][0] == "item":
-            return self.function(row["item"], **self.shared)
+            return self.function(row["item"], **self.copy_shared())
         arguments, keywords = loading.load_pickle(row["arguments"])
-        return self.function(*arguments, **keywords, **self.shared)
+        return self.function(*arguments, **keywords, **self.copy_shared())
 
     def pack_result(self, result: Any) -> tuple[Any, bytes]:
         """Returns the identity of its type too. A Pool pickles a result that has no typed form."""
@@ -104,6 +106,7 @@ class Call:
     def encode_result(self, schema: Schema, value: Any) -> tuple[Any, bytes]:
         if (result_type := self.result_types.get(schema)) is None:
             stored_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
+            stored_schema = widen_rounded_fields(stored_schema, self.options["precision"])
             description = json.dumps(self.options | {"schema": stored_schema}).encode()
             if not (self.is_table or self.options["schema"]) and len(json.dumps(schema)) > MAX_SCHEMA_LENGTH:
                 raise TypeError(f"the description of the result's type exceeds {MAX_SCHEMA_LENGTH} bytes")

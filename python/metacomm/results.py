@@ -15,7 +15,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from ._columns import read_table_index
+from ._columns import decode_table_index, read_table_index
 from ._elements import ElementSelection, select_elements
 from ._fields import TIME_UNITS
 from ._library import PREFIX
@@ -321,6 +321,10 @@ class Field:
             unit_id: parts[0].cast(type_code)[0] if self._kind == "number" else self._decode_parts(parts)
             for unit_id, parts in zip(saved_ids, unit_parts, strict=True)
         }
+        if fill_bytes := bytes(description["fill_value"]):
+            fill_value = memoryview(fill_bytes).cast(type_code)[0]
+            missing_value = math.nan if isinstance(fill_value, float) else None
+            values = {key: missing_value if value == fill_value else value for key, value in values.items()}
         return list(map(values.get, unit_ids)) if isinstance(key, slice) else values[unit_ids[0]]
 
 
@@ -351,6 +355,7 @@ class Results(Mapping[str, Field]):
         self.stage = stage
         self._reader = Reader(self.output_directory, (stage or "").encode())
         self._description = self._reader.send_request("describe_run")[0]
+        self._table_index = read_table_index(self.output_directory)
         self._saved_units = UnitRanges(self._description["saved_units"])
         self._failed_units = UnitRanges(self._description["failed_units"])
         # Only a stage has these. A provisional unit is also among the saved or the skipped ones.
@@ -387,7 +392,11 @@ class Results(Mapping[str, Field]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy in another process, such as a Dask worker, opens the directory again."""
-        return Results, (self.output_directory, self.stage)
+        return Results, (self.output_directory, self.stage), {"run_id": self._description["run_id"]}
+
+    def __setstate__(self, state: dict[str, int]) -> None:
+        if state["run_id"] != self._description["run_id"]:
+            raise Error(f"{self.output_directory} now has another run than these results are from")
 
     @functools.cached_property
     def _dataset_description(self) -> dict[str, Any]:
@@ -527,7 +536,7 @@ class Results(Mapping[str, Field]):
         self._warn_of_missing_units()
         unit_ids = self._list_ended_units()
         status = self._get_statuses(unit_ids)
-        labels = read_table_index(self.output_directory)
+        labels = decode_table_index(self._table_index) if self._table_index else None
         index = pandas.Index(unit_ids, name="unit_id") if labels is None else labels[unit_ids]
         columns: dict[str, Any] = {"status": status} | ({} if labels is None else {"unit_id": unit_ids})
 

@@ -15,9 +15,11 @@ from ._values import make_decoder, parse_schema
 class StoredValue:
     """A field with `store`. `fetch()` and `numpy.asarray` read it from its site, also after the job."""
 
-    def __init__(self, output_directory: Path, name: str, unit_id: int, stored_index: int) -> None:
+    def __init__(
+        self, output_directory: Path, name: str, unit_id: int, stored_index: int, reference: bytes
+    ) -> None:
         self.output_directory, self.name, self.unit_id = output_directory, name, unit_id
-        self._stored_index = stored_index
+        self._stored_index, self._reference = stored_index, reference
 
     def fetch(self) -> Any:
         """Returns the value as the function has returned it."""
@@ -25,6 +27,7 @@ class StoredValue:
             "read_stored_value",
             unit_id=self.unit_id,
             stored_index=self._stored_index,
+            reference=list(self._reference),
             metacomm_path=str(PREFIX / "bin" / "metacomm"),
         )
         return make_decoder(parse_schema(schema))(data, 0)[0]
@@ -46,7 +49,9 @@ def insert_stored_values(
     items = value.values() if isinstance(value, dict) else value
     stored_indices = itertools.count()
     fields = [
-        item if name is None else StoredValue(output_directory, name, unit_id, next(stored_indices))
+        item
+        if name is None
+        else StoredValue(output_directory, name, unit_id, next(stored_indices), bytes(item))
         for item, name in zip(items, description["names"], strict=True)
     ]
     if description["is_bare"]:

@@ -5,6 +5,7 @@
 #include "mpi/datatype/datatype.h"
 #include "result_log/reader/log_location.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/state/study_attributes.h"
 #include "store/run_blob_reader.h"
 #include "store/stored_field.h"
 
@@ -13,7 +14,14 @@ using namespace metacomm;
 struct mc_results {
  public:
   explicit mc_results(const char* output_directory)
-      : directory_(FindResultDirectory(output_directory)), reader_(directory_) {}
+      : directory_(FindResultDirectory(output_directory)), reader_(directory_) {
+    if (reader_.state().job && AreStudyAttributes(reader_.state().job->attributes)) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          directory_ +
+              " has a study, which mc_open_results does not read; use `metacomm export --stage NAME`");
+    }
+  }
 
   mc_unit_counts GetUnitCounts() const {
     const LogState& state = reader_.state();

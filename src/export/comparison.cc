@@ -71,6 +71,9 @@ bool Comparison::AcceptsCell(const MemberTable& table, uint64_t row_index, size_
 bool Comparison::AcceptsNumber(const FieldNumber& number, double precision) const {
   long double operand = number_.value();
   long double value = number.is_missing && !IsEquality() ? NAN : number.value;
+  // A number that no double holds was not rounded to one, so neither is the operand.
+  if (std::isfinite(number.value) && static_cast<double>(number.value) != number.value)
+    operand = ParseNumber<long double>(operand_).value_or(operand);
   if (precision > 0) operand = MatchRoundedValue(static_cast<double>(operand), precision);
   if (number.is_single_precision && std::abs(operand) <= FLT_MAX) {
     operand = static_cast<float>(operand);

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 #include <set>
 
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
 #include "table/input/text.h"
+#include "table/output/formats/reference_system.h"
+#include "table/output/formats/shared_library.h"
 
 namespace metacomm {
 namespace {
@@ -110,6 +113,24 @@ std::optional<GridTransform> ParseGridTransform(std::string_view text) {
   return transform;
 }
 
+// A projected system takes no longitudes and latitudes, and a geographic one nothing else.
+bool CanBelongToSystem(const ResultVariable& coordinate, const std::vector<double>& values,
+                       const std::string& system) {
+  constexpr double kMaxDegrees = 720;
+  const std::optional<EpsgCodes> codes = ParseEpsgCodes(system);
+  const bool is_projected =
+      codes ? !IsGeographicCode(codes->horizontal) : system.find("PROJC") != std::string::npos;
+  const bool may_be_angular =
+      std::ranges::none_of(values, [](double value) { return std::abs(value) > kMaxDegrees; });
+  if (!is_projected) return may_be_angular || (!codes && system.find("GEOGC") == std::string::npos);
+  const std::set<std::string> angle_names = {"longitude", "latitude", "lon", "lat"};
+  const bool is_named_angle = coordinate.units.empty()
+                                  ? angle_names.contains(coordinate.GetAttribute("standard_name")) ||
+                                        angle_names.contains(ToLowerCase(coordinate.GetLocalName()))
+                                  : ToLowerCase(coordinate.units).starts_with("degree");
+  return !may_be_angular || !is_named_angle;
+}
+
 }  // namespace
 
 MapAxis ClassifyMapAxis(const ResultVariable& coordinate) {
@@ -127,6 +148,8 @@ MapAxis ClassifyMapAxis(const ResultVariable& coordinate) {
                                                        {"degrees_north", kY},
                                                        {"lon", kX},
                                                        {"lat", kY},
+                                                       {"east", kX},
+                                                       {"north", kY},
                                                        {"easting", kX},
                                                        {"northing", kY}};
   if (const std::string axis = ToLowerCase(coordinate.GetAttribute("axis")); !axis.empty())
@@ -146,9 +169,34 @@ std::string GetCommonAttribute(const RunResults& results, size_t variable_index,
   return std::ranges::all_of(results.layouts(), agrees) ? text : "";
 }
 
+std::optional<std::string> LookUpWkt(const std::string& definition) {
+  constexpr int kGdalWkt1 = 4;
+  try {
+    const auto create = reinterpret_cast<void* (*)(void*, const char*)>(FindProjFunction("proj_create"));
+    const auto format_wkt = reinterpret_cast<const char* (*)(void*, void*, int, const char* const*)>(
+        FindProjFunction("proj_as_wkt"));
+    const std::unique_ptr<void, void* (*)(void*)> system(
+        create(nullptr, definition.c_str()),
+        reinterpret_cast<void* (*)(void*)>(FindProjFunction("proj_destroy")));
+    constexpr const char* kOptions[] = {"MULTILINE=NO", nullptr};
+    const char* wkt = system ? format_wkt(nullptr, system.get(), kGdalWkt1, kOptions) : nullptr;
+    return wkt != nullptr ? std::optional<std::string>(wkt) : std::nullopt;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return std::nullopt;
+  }
+}
+
+std::string GetCommonReferenceSystem(const RunResults& results, size_t variable_index) {
+  const std::string text = GetCommonAttribute(results, variable_index, kReferenceSystemAttribute);
+  if (text.empty()) return "";
+  if (const std::optional<std::string> system = ParseReferenceSystem(text)) return *system;
+  return LookUpWkt(text.find("proj=") == std::string::npos ? text : text + " +type=crs").value_or(text);
+}
+
 Georeference ReadGeoreference(RunResults& results, uint64_t unit_id, size_t variable_index) {
   Georeference georeference{
-      GetCommonAttribute(results, variable_index, kReferenceSystemAttribute),
+      GetCommonReferenceSystem(results, variable_index),
       ParseGridTransform(GetCommonAttribute(results, variable_index, kGridTransformAttribute))};
   std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
   std::set<MapAxis> classified_axes;
@@ -171,8 +219,8 @@ Georeference ReadGeoreference(RunResults& results, uint64_t unit_id, size_t vari
       const MapAxis axis = ClassifyMapAxis(coordinate);
       if (axis == MapAxis::kNone || axes.contains(axis)) continue;
       std::optional<CoordinateGrid> values = ReadCoordinateGrid(coordinate, parts[index], *grid);
-      if (!values) continue;
       const std::string& system = georeference.reference_system;
+      if (!values || !CanBelongToSystem(coordinate, values->values, system)) continue;
       if (coordinate.units == "km" && !system.empty() &&
           ToLowerCase(system).find("kilomet") == std::string::npos)
         values->scale = 1000;

@@ -23,6 +23,12 @@ struct Georeference {
 // The attribute `key` of a variable, if all layouts have the same; otherwise an empty string.
 std::string GetCommonAttribute(const RunResults& results, size_t variable_index, const std::string& key);
 
+// Returns nullopt if this host lacks PROJ, or if that does not know `definition`, such as "EPSG:26914".
+std::optional<std::string> LookUpWkt(const std::string& definition);
+
+// The reference system that all layouts have for a variable, as an EPSG code or WKT if it can be translated.
+std::string GetCommonReferenceSystem(const RunResults& results, size_t variable_index);
+
 // The georeference of a saved unit. It has no reference system, and no kGridTransformAttribute, about which
 // the layouts disagree.
 Georeference ReadGeoreference(RunResults& results, uint64_t unit_id, size_t variable_index);

@@ -144,6 +144,7 @@ ResultLayout::ResultLayout(TypePtr type) : type_(std::move(type)) {
   ResultVariable variable{.name_parts = {""}};
   if (type_->kind() != Type::Kind::kRecord) AppendFieldName(variable, "value");
   root_ = BuildNode(*type_, std::move(variable));
+  IndexCoordinates();
 }
 
 ResultLayout::ResultLayout(const ResultLayout& layout, std::vector<ResultVariable> common_variables)
@@ -167,15 +168,19 @@ ResultLayout::ResultLayout(const ResultLayout& layout, std::vector<ResultVariabl
     *common = std::move(own);
   }
   RenumberVariables(new_indices, root_);
+  IndexCoordinates();
+}
+
+void ResultLayout::IndexCoordinates() {
+  for (size_t index = 0; index < variables_.size(); ++index) {
+    if (variables_[index].IsCoordinate()) coordinate_indices_.push_back(index);
+  }
 }
 
 std::vector<size_t> ResultLayout::ListCoordinates(size_t variable_index) const {
   std::vector<size_t> indices;
-  if (variables_[variable_index].attributes.empty()) return indices;
-  for (size_t index = 0; index < variables_.size(); ++index) {
-    const ResultVariable& variable = variables_[index];
-    if (variable.IsCoordinate() &&
-        variable.attributes.at(kCoordinateOfAttribute) == variables_[variable_index].name)
+  for (const size_t index : coordinate_indices_) {
+    if (variables_[index].attributes.at(kCoordinateOfAttribute) == variables_[variable_index].name)
       indices.push_back(index);
   }
   return indices;

@@ -104,12 +104,14 @@ class ResultLayout {
   // `variable` has the name, units and dimensions of the enclosing fields and arrays.
   Node BuildNode(const Type& type, ResultVariable variable);
   size_t AddVariable(const Type& scalar, ResultVariable variable);
+  void IndexCoordinates();
   static void RenumberVariables(const std::vector<size_t>& new_indices, Node& node);
   template <typename Cursor>
   void SplitNode(const Node& node, Cursor& cursor) const;
 
   TypePtr type_;
   std::vector<ResultVariable> variables_;
+  std::vector<size_t> coordinate_indices_;
   Node root_;
 };
 

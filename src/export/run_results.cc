@@ -1,12 +1,15 @@
 #include "export/run_results.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <regex>
 #include <set>
 
+#include "bindings/python/schema.h"
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
 #include "ensemble/master/requested_steering.h"
@@ -54,6 +57,26 @@ MemberTable TabulateRows(const python::CallRows& rows, uint64_t row_count) {
   return members;
 }
 
+// A Pool saves durations and arrays of times as integers. Only the adapters in the schema of their field
+// (python/metacomm/_adapters.py) say what those count.
+std::vector<std::string> ListTimeUnits(const Type& type) {
+  if (type.element()) return ListTimeUnits(*type.element());
+  std::vector<std::string> units;
+  for (const Field& field : type.fields()) {
+    const auto schema = field.attributes.find(python::kSchemaAttribute);
+    if (schema == field.attributes.end()) {
+      std::ranges::move(ListTimeUnits(*field.type), std::back_inserter(units));
+      continue;
+    }
+    static const std::regex kTag(
+        R"re(\["[Tt]imedelta"\]|timedelta64\[\w+\]|"time array","datetime64\[\w+\])re");
+    for (std::sregex_iterator tag(schema->second.begin(), schema->second.end(), kTag), end; tag != end; ++tag)
+      units.push_back(field.name + ' ' + tag->str());
+  }
+  std::ranges::sort(units);
+  return units;
+}
+
 }  // namespace
 
 std::unique_ptr<ResultReader> OpenResultReader(const std::string& output_directory, UnitScope scope) {
@@ -89,6 +112,8 @@ RunResults::RunResults(const std::string& output_directory, std::shared_ptr<cons
         ErrorCode::kInvalidArgument,
         output_directory + " has a study, which this command reads only with --stage and its table.bin");
   }
+  if (FileDescriptor file(open(python::GetCallPath(output_directory, 0).c_str(), O_RDONLY | O_CLOEXEC)); file)
+    call_file_ = std::make_shared<const FileDescriptor>(std::move(file));
   DefineLayouts({}, nullptr);
   if (stage_) {
     table_job_ = stage_->job;
@@ -115,7 +140,8 @@ RunResults::RunResults(const RunResults& other)
       stage_(other.stage_),
       reader_(std::make_unique<ResultReader>(other.logged_reader_)),
       table_job_(other.table_job_),
-      site_names_(other.site_names_) {
+      site_names_(other.site_names_),
+      call_file_(other.call_file_) {
   DefineLayouts({}, nullptr);
 }
 
@@ -134,10 +160,12 @@ void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_p
         ParseType(state().types.at(logged_reader_.ReadDescription(state().saved_units.front()).type_id));
   job_type = stored_fields_->RestoreType(job_type);
   const bool is_table_run = stage_ || AreTableJobAttributes(job.attributes);
+  const std::vector<std::string> job_time_units = ListTimeUnits(*job_type);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = stored_fields_->RestoreType(ParseType(description));
     // A later revision of a program may declare other units.
-    if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
+    if (is_table_run || ((HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type)) &&
+                         ListTimeUnits(*type) == job_time_units))
       layouts_.emplace(type_id, type);
   }
   if (stage_) RemoveOtherStagesLayouts();
@@ -293,7 +321,10 @@ void RunResults::UniteLayouts() {
 
 const python::CallRows* RunResults::GetCallRows() const {
   std::call_once(call_rows_flag_, [this] {
-    const auto call = python::ReadCall(python::GetCallPath(output_directory_, 0));
+    const std::string path = python::GetCallPath(output_directory_, 0);
+    const std::optional<python::StoredCall> call =
+        call_file_ ? python::ParseCall(ReadFile(fmt::format("/proc/self/fd/{}", call_file_->get())), path)
+                   : python::ReadCall(path);
     if (call && call->is_table && call->row_count >= unit_count()) call_rows_.emplace(*call);
   });
   return call_rows_ ? &*call_rows_ : nullptr;

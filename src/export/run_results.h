@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/system/file_descriptor.h"
 #include "bindings/python/stored_call.h"
 #include "export/result_layout.h"
 #include "export/stored_field_selection.h"
@@ -58,7 +59,7 @@ class RunResults {
   UnitStatus GetUnitStatus(uint64_t unit_id) const;
   // Null unless this is a table run or a stage. Otherwise it has a row for each unit.
   const TableJob* table_job() const { return table_job_ ? &*table_job_ : nullptr; }
-  // The rows of metacomm.map, or null. They are read at the first call.
+  // The rows of metacomm.map, or null. The first call reads them, from the file of the snapshot.
   const python::CallRows* GetCallRows() const;
   // The table of a table run, or those columns of metacomm.map that have one number or string; or null.
   const MemberTable* GetMembers() const;
@@ -131,6 +132,7 @@ class RunResults {
   bool is_self_describing_ = false;  // A table or Python run.
   bool has_united_layouts_ = false;
   std::vector<std::string> site_names_;
+  std::shared_ptr<const FileDescriptor> call_file_;  // Null if it could not be opened.
   mutable std::once_flag call_rows_flag_, call_members_flag_;
   mutable std::optional<python::CallRows> call_rows_;
   mutable std::optional<MemberTable> call_members_;

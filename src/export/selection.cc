@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "datatype/missing_value.h"
 #include "datatype/packed_value.h"
 #include "export/comparison.h"
 #include "table/input/text.h"
@@ -40,8 +41,8 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
                                DescribeType(*field.type)));
     }
     const auto is_marker_of = [&](const ResultVariable& variable) {
-      return !variable.missing_value.empty() && variable.name == path.substr(0, path.find('[')) &&
-             std::ranges::equal(variable.missing_value, field.bytes);
+      return variable.name == path.substr(0, path.find('[')) &&
+             IsMissingValue(field.type->format(), field.bytes.data(), variable.missing_value);
     };
     visit_value(unit_id, {ReadComparedValue(field.type->format(), field.bytes.data()),
                           std::ranges::any_of(results.GetLayout(result.type_id).variables(), is_marker_of)});

@@ -16,13 +16,14 @@ RangeSet CollectUnits(const mc_array& unit_ids) {
 }
 
 python::Reply AnswerRequest(RunReader& reader, const nlohmann::json& request, const RangeSet& units) {
+  reader.CheckDirectory();
   const std::string operation = request.at("operation");
   if (operation == "describe_run") return {reader.DescribeRun()};
   if (operation == "describe_stored_fields")
     return {reader.DescribeStoredFields(request.at("metacomm_path"))};
   if (operation == "read_stored_value")
     return reader.ReadStoredValue(request.at("unit_id"), request.at("stored_index"),
-                                  request.at("metacomm_path"));
+                                  request.at("reference").get<Bytes>(), request.at("metacomm_path"));
   if (operation == "describe_dataset") return {reader.DescribeDataset()};
   if (operation == "read_failures") return {reader.ReadFailures()};
   if (operation == "read_column") return reader.ReadColumn(request.at("column"));
@@ -65,6 +66,7 @@ int mc_reader_read_numbers(RunReader* reader, size_t variable_index, const mc_ar
     if (!boundaries.empty()) elements.emplace();
     for (size_t index = 0; index + 1 < boundaries.size(); index += 2)
       elements->Insert(boundaries[index], boundaries[index + 1]);
+    reader->CheckDirectory();
     reader->ReadNumbers(variable_index, CollectUnits(parts[0]), elements, row_size, rows);
     return MC_SUCCESS;
   });

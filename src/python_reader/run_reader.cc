@@ -1,5 +1,9 @@
 #include "python_reader/run_reader.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/system/processor_count.h"
@@ -12,6 +16,7 @@
 #include "launcher/config/host.h"
 #include "python_reader/dataset_recorder.h"
 #include "result_log/reader/log_location.h"
+#include "result_log/storage/log_directory.h"
 #include "study/reader/stage_view.h"
 #include "summary/field_summary.h"
 #include "table/input/text.h"
@@ -47,8 +52,21 @@ std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& 
 
 RunReader::RunReader(const std::string& output_directory, const std::string& stage_name)
     : results_(FindResultDirectory(output_directory),
-               LoadStageView(FindResultDirectory(output_directory), stage_name)) {
+               LoadStageView(FindResultDirectory(output_directory), stage_name)),
+      log_directory_(open(results_.reader().directory().path().c_str(), O_PATH | O_CLOEXEC)) {
   results_.RestrictLayouts(results_.state().saved_units);
+}
+
+void RunReader::CheckDirectory() {
+  struct stat opened{}, current{};
+  if (fstat(log_directory_.get(), &opened) == 0 &&
+      stat(results_.reader().directory().path().c_str(), &current) == 0 && opened.st_dev == current.st_dev &&
+      opened.st_ino == current.st_ino)
+    return;
+  throw Error(
+      ErrorCode::kNotFound,
+      results_.output_directory() +
+          " was renamed or removed after these results were opened; call metacomm.open with its new path");
 }
 
 RunReader::RunReader(const RunResults& results, const std::string& stored_name,
@@ -78,12 +96,24 @@ RunReader::Json RunReader::DescribeStoredFields(const std::string& metacomm_path
   return fields;
 }
 
-RunReader::Reply RunReader::ReadStoredValue(uint64_t unit_id, size_t stored_index,
+RunReader::Reply RunReader::ReadStoredValue(uint64_t unit_id, size_t stored_index, ByteView packed_reference,
                                             const std::string& metacomm_path) {
   CheckOutcomes(RangeSet::Of(unit_id));
   const StoredResult result = results_.logged_reader().ReadResult(unit_id);
-  const std::vector<StoredField> fields =
-      ListStoredFields(*ParseType(results_.state().types.at(result.type_id)), result.bytes);
+  const TypePtr type = ParseType(results_.state().types.at(result.type_id));
+  const std::vector<StoredField> fields = ListStoredFields(*type, result.bytes);
+  const auto has_expected_digest = [&](const StoredField& stored) {
+    Field field = *std::ranges::find_if(
+        type->fields(), [](const Field& own) { return GetStorePolicy(own) != StorePolicy::kMaster; });
+    return ListStoredFields(*Type::MakeRecord({std::move(field)}), packed_reference)
+               .at(0)
+               .reference.id.digest == stored.reference.id.digest;
+  };
+  if (stored_index >= fields.size() || !has_expected_digest(fields[stored_index])) {
+    throw Error(ErrorCode::kNotFound,
+                fmt::format("unit {} of {} now has another result than the call has returned", unit_id,
+                            results_.output_directory()));
+  }
   RunBlobReader blobs(results_.output_directory(), metacomm_path);
   const FieldValue value = ReadStoredField(fields.at(stored_index).reference, blobs);
   AbiConverter converter(value.type, GetNativeAbi());
@@ -181,6 +211,7 @@ RunReader::Json RunReader::DescribeRun() {
                            (stage == nullptr || stage->provisional_units.empty());
   completeness.missing_units.Erase(results_.ListUnitsWithoutResult());
   return {
+      {"run_id", results_.state().run_id},
       {"unit_count", results_.unit_count()},
       {"is_complete", is_complete},
       {"result_warnings", completeness.ListResultWarnings()},

@@ -15,12 +15,17 @@ class RunReader {
   // `stage_name` is empty unless the run is a study.
   RunReader(const std::string& output_directory, const std::string& stage_name);
 
+  // Throws kNotFound if the path no longer names the log of the snapshot. Requests read files by their paths.
+  void CheckDirectory();
+
   // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
   Json DescribeRun();
   // The fields in the sites' stores, which the first read of a unit fetches with `metacomm_path`.
   Json DescribeStoredFields(const std::string& metacomm_path);
-  // The schema and the packed value of one stored field, in the type of that unit's own result.
-  Reply ReadStoredValue(uint64_t unit_id, size_t stored_index, const std::string& metacomm_path);
+  // The schema and the packed value of one stored field, in the type of that unit's own result. Throws
+  // kNotFound unless it has the contents that `packed_reference` names.
+  Reply ReadStoredValue(uint64_t unit_id, size_t stored_index, ByteView packed_reference,
+                        const std::string& metacomm_path);
   // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
   Json DescribeDataset();
   Json ReadFailures();
@@ -59,6 +64,7 @@ class RunReader {
   const MemberTable* GetMembers(const ReadableVariable& variable) const;
 
   RunResults results_;
+  FileDescriptor log_directory_;                // While it is open, no other directory gets its inode.
   std::map<uint64_t, RangeSet> units_by_type_;  // It is filled on demand.
   std::vector<ReadableVariable> variables_;
   std::vector<nc_type> column_types_;

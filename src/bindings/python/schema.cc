@@ -15,8 +15,6 @@ using Json = nlohmann::json;
 
 // Marks the field of a record that exists only to hold the annotations of a result that is not a dict.
 constexpr const char* kBareValueAttribute = "python_bare_value";
-// The schema of a field in JSON, if it has wrappers, which a Type cannot express.
-constexpr const char* kSchemaAttribute = "python_schema";
 
 bool IsWrapper(const Json& schema) {
   return schema.is_array() && schema[0] != "array" && schema[0] != "vector" && schema[0] != "record";
@@ -49,8 +47,17 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
     const std::string name = prefix + type->GetFieldName(index);
     field.type = AnnotateFields(field.type, name + '.', options);
     // The units of a time say what its integer counts.
-    if (!field.attributes.contains(kTimeTypeAttribute))
-      field.units = options["units"].value(name, field.units);
+    if (!field.attributes.contains(kTimeTypeAttribute)) {
+      const std::string units = options["units"].value(name, field.units);
+      if (!field.units.empty() && units != field.units) {
+        throw Error(
+            ErrorCode::kInvalidArgument,
+            fmt::format("units has '{}' for the field '{}', whose attrs have '{}'; remove the field from "
+                        "units, or convert it and set its attrs",
+                        units, name, field.units));
+      }
+      field.units = units;
+    }
     field.precision = options["precision"].value(name, 0.0);
     if (options.contains("store") && options["store"].contains(name)) {
       if (!prefix.empty()) {

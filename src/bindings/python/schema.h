@@ -8,6 +8,9 @@
 
 namespace metacomm::python {
 
+// The schema of a field in JSON, if it has wrappers, which a Type cannot express.
+constexpr const char* kSchemaAttribute = "python_schema";
+
 // The option `store` names a field inside another one, so no result can be saved.
 struct NestedStoreError : Error {
   explicit NestedStoreError(const std::string& message) : Error(ErrorCode::kInvalidArgument, message) {}

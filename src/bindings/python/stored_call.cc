@@ -50,7 +50,11 @@ void WriteCall(const std::string& path, StoredCall call) {
 std::optional<StoredCall> ReadCall(const std::string& path) {
   std::optional<std::string> contents = ReadFileIfExists(path);
   if (!contents) return std::nullopt;
-  const auto owner = std::make_shared<const std::string>(std::move(*contents));
+  return ParseCall(std::move(*contents), path);
+}
+
+StoredCall ParseCall(std::string contents, const std::string& path) {
+  const auto owner = std::make_shared<const std::string>(std::move(contents));
   const SharedBytes file(owner, AsBytes(*owner));
   const size_t size = file.size() - sizeof(uint64_t);
   if (file.size() < sizeof(uint32_t) + sizeof(uint64_t) ||

@@ -58,6 +58,8 @@ void WriteCall(const std::string& path, StoredCall call);
 // Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of another version.
 // The function is empty if it has a file of its own.
 std::optional<StoredCall> ReadCall(const std::string& path);
+// The same for the `contents` of that file.
+StoredCall ParseCall(std::string contents, const std::string& path);
 // Throws kInvalidArgument if the file does not exist.
 StoredCall ReadFirstCall(const std::string& output_directory);
 // Returns nullopt if its file does not exist or is damaged.

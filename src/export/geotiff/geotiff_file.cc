@@ -4,7 +4,6 @@
 #include <tiffio.h>
 
 #include <cstring>
-#include <regex>
 
 #include "export/netcdf/netcdf_variable.h"
 #include "table/input/text.h"
@@ -44,14 +43,9 @@ std::string FormatBandMetadata(const std::vector<GeotiffBand>& bands) {
   return text + "</GDALMetadata>";
 }
 
-// The codes of a system, if GeoTIFF's keys can hold them. WKT has its own code last.
+// The codes of a system, if GeoTIFF's keys can hold them.
 std::optional<EpsgCodes> FindGeotiffCodes(const std::string& system) {
-  std::optional<EpsgCodes> codes = ParseEpsgCodes(system);
-  constexpr size_t kTailSize = 40;
-  const std::string tail = system.substr(system.size() - std::min(system.size(), kTailSize));
-  if (std::smatch match; (system.starts_with("PROJC") || system.starts_with("GEOGC")) &&
-                         std::regex_search(tail, match, std::regex(R"re(\["EPSG", ?"?(\d+)"?\]\s*\]$)re")))
-    codes = ParseEpsgCodes("EPSG:" + match.str(1));
+  const std::optional<EpsgCodes> codes = FindEpsgCodes(system);
   return codes && std::max(codes->horizontal, codes->vertical) < kUserDefinedCode ? codes : std::nullopt;
 }
 
@@ -117,9 +111,18 @@ GeotiffFile::GeotiffFile(std::string path, const GeotiffDescription& description
       row_step_(width_) {
   std::optional<GridTransform> transform = description.georeference.transform;
   if (!transform && description.georeference.has_coordinates) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "GeoTIFF needs a regular grid in the last two dimensions, but x and y are uneven, give no "
-                "cell size, or lie along other dimensions; write a .nc file");
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "GeoTIFF needs a regular grid in the last two dimensions, but x and y are uneven, give no "
+        "cell size, lie along other dimensions, or lack the units of the reference system; write a .nc file");
+  }
+  if (const std::string& system = description.georeference.reference_system;
+      transform && !system.empty() && !ParseReferenceSystem(system)) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the reference system {} is neither WKT nor an EPSG code, and this host has no PROJ "
+                    "that knows it; install libproj, or write a .nc file",
+                    QuoteText(system)));
   }
   if (transform) {
     auto& [x, x_per_column, x_per_row, y, y_per_column, y_per_row] = *transform;

@@ -6,34 +6,14 @@
 
 #include "table/input/text.h"
 #include "table/output/formats/reference_system.h"
-#include "table/output/formats/shared_library.h"
 
 namespace metacomm {
 namespace {
 
-// Returns nullopt if this host lacks PROJ, or if its database lacks the code.
-std::optional<std::string> LookUpWkt(const std::string& epsg_text) {
-  constexpr int kGdalWkt1 = 4;
-  try {
-    const auto create = reinterpret_cast<void* (*)(void*, const char*)>(FindProjFunction("proj_create"));
-    const auto format_wkt = reinterpret_cast<const char* (*)(void*, void*, int, const char* const*)>(
-        FindProjFunction("proj_as_wkt"));
-    const std::unique_ptr<void, void* (*)(void*)> system(
-        create(nullptr, epsg_text.c_str()),
-        reinterpret_cast<void* (*)(void*)>(FindProjFunction("proj_destroy")));
-    constexpr const char* kOptions[] = {"MULTILINE=NO", nullptr};
-    const char* wkt = system ? format_wkt(nullptr, system.get(), kGdalWkt1, kOptions) : nullptr;
-    return wkt != nullptr ? std::optional<std::string>(wkt) : std::nullopt;
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotFound) throw;
-    return std::nullopt;
-  }
-}
-
 // GDAL reads an EPSG code only from `srid`, and only without WKT. It reads a transform only beside WKT.
 std::map<std::string, std::string> ListMappingAttributes(const Georeference& georeference) {
   std::map<std::string, std::string> attributes;
-  std::string wkt = georeference.reference_system;
+  std::string wkt = ParseReferenceSystem(georeference.reference_system).value_or("");
   const std::optional<EpsgCodes> codes = ParseEpsgCodes(wkt);
   if (codes) {
     attributes["epsg_code"] = std::exchange(wkt, "");

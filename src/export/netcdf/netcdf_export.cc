@@ -23,8 +23,13 @@ using Rows = VariablePlan::Rows;
 class NetcdfExporter {
  public:
   NetcdfExporter(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
-                 DatasetWriter& file, NameAllocator& names)
-      : results_(results), contents_(contents), options_(options), file_(file), names_(names) {}
+                 DatasetWriter& file, NameAllocator& names, bool is_file = true)
+      : results_(results),
+        contents_(contents),
+        options_(options),
+        file_(file),
+        names_(names),
+        is_file_(is_file) {}
 
   void DefineDataset() {
     WriteGlobalAttributes();
@@ -277,12 +282,14 @@ class NetcdfExporter {
     for (NetcdfVariable& variable : parameters.columns) DefineVariable(std::move(variable), {});
   }
 
-  // Whether an integer variable needs a fill value, and has NetCDF's default one as data.
+  // Whether an integer variable has NetCDF's default fill value as data, where that would mean no value. The
+  // readers of a file mask it even if it is not declared, except in bytes.
   bool NeedsWiderType(const VariablePlan& plan) const {
     const ResultVariable& variable = results_.job_layout().variables()[plan.variable_index];
     const bool has_padding = plan.survey.total_length < plan.survey.maximum_length * contents_.units.size();
-    return plan.rows == Rows::kPerUnit && !variable.is_text && variable.c_type != CType::kByte &&
-           (has_padding || HasUnitsWithoutResult()) &&
+    const bool needs_fill_value = plan.rows == Rows::kPerUnit && (has_padding || HasUnitsWithoutResult());
+    return !variable.is_text && variable.c_type != CType::kByte &&
+           (needs_fill_value || (variable.format.size > 1 && is_file_)) &&
            HasDefaultFillValue(results_, contents_.units, plan.variable_index);
   }
 
@@ -415,6 +422,7 @@ class NetcdfExporter {
   const NetcdfOptions& options_;
   DatasetWriter& file_;
   NameAllocator& names_;
+  const bool is_file_;
   std::vector<DefinedVariable> variables_;
   int realization_dimension_ = 0;
 };
@@ -448,7 +456,7 @@ std::vector<DeferredVariable> DefineDataset(RunResults& results, const ExportCon
                                             DatasetWriter& writer) {
   const NetcdfOptions options{.ragged_storage = RaggedStorage::kPadded};
   NameAllocator names;
-  NetcdfExporter exporter(results, contents, options, writer, names);
+  NetcdfExporter exporter(results, contents, options, writer, names, false);
   exporter.DefineDataset();
   return exporter.DeferUnits();
 }

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <utility>
 
+#include "datatype/missing_value.h"
 #include "datatype/scalar.h"
 #include "table/input/text.h"
 #include "table/output/output_collector.h"
@@ -174,6 +175,7 @@ SlabBuilder MakeStringBuilder(const ResultVariable& variable, size_t variable_in
       const ResultLayout* layout = rows.outcomes[row].layout;
       if (!layout) continue;
       const ScalarFormat format = layout->variables()[variable_index].format;
+      const Bytes& marker = layout->variables()[variable_index].missing_value;
       size_t index = row * row_size;
       for (const ByteView part : parts[row][variable_index]) {
         if (variable.is_text) {
@@ -181,7 +183,11 @@ SlabBuilder MakeStringBuilder(const ResultVariable& variable, size_t variable_in
           continue;
         }
         for (size_t offset = 0; offset < part.size(); offset += format.size) {
-          AppendScalarText(format, &part[offset], slab.strings[index++]);
+          if (IsMissingValue(format, &part[offset], marker)) {
+            slab.strings[index++] = "nan";
+          } else {
+            AppendScalarText(format, &part[offset], slab.strings[index++]);
+          }
         }
       }
     }

@@ -37,6 +37,21 @@ std::optional<uint64_t> ExtendSequence(uint64_t unit_id, Bytes sequence,
   return std::nullopt;
 }
 
+// The Python client saves no coordinate for the default labels of a Series, which are 0, 1, and so on.
+// Returns those of `element_count` elements, or nothing if `coordinate` is of another kind.
+Bytes MakeDefaultLabels(const ResultVariable& coordinate, uint64_t element_count) {
+  const ScalarFormat format = coordinate.format;
+  if (coordinate.GetLocalName() != "index" || coordinate.is_text || !format.is_integer() ||
+      !coordinate.units.empty())
+    return {};
+  const ScalarFormat source_format = GetScalarFormat(CType::kUint64, GetNativeAbi());
+  Bytes labels(element_count * format.size);
+  for (uint64_t index = 0; index < element_count; ++index)
+    ConvertScalar(source_format, reinterpret_cast<const uint8_t*>(&index), format,
+                  &labels[index * format.size]);
+  return labels;
+}
+
 }  // namespace
 
 Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteView>& parts) {
@@ -107,7 +122,7 @@ Georeference FindGeoreference(RunResults& results, const RangeSet& units, size_t
                               bool has_constant_map_axes) {
   const RangeSet saved_units = units.Intersect(results.state().saved_units);
   if (saved_units.empty() || !has_constant_map_axes)
-    return {GetCommonAttribute(results, variable_index, kReferenceSystemAttribute)};
+    return {GetCommonReferenceSystem(results, variable_index)};
   return ReadGeoreference(results, saved_units.front(), variable_index);
 }
 
@@ -171,7 +186,11 @@ std::optional<std::string> FindShapeDifference(RunResults& results, const RangeS
 
 std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
                                             size_t variable_index) {
-  const std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
+  const ResultVariable& variable = results.job_layout().variables()[variable_index];
+  // A scalar has no elements to pair. Its coordinates are results, such as the time of a peak.
+  const std::vector<size_t> coordinate_indices = variable.shape.empty() && !variable.is_ragged
+                                                     ? std::vector<size_t>()
+                                                     : results.job_layout().ListCoordinates(variable_index);
   std::map<const ResultLayout*, std::string> descriptions;
   for (const auto& [type_id, layout] : results.layouts())
     descriptions[&layout] = DescribeElements(layout.variables()[variable_index]);
@@ -186,26 +205,35 @@ std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet&
   std::map<size_t, std::pair<uint64_t, Bytes>> longest_coordinates;  // With their units' ids.
   std::vector<size_t> scanned_indices = coordinate_indices;
   scanned_indices.push_back(variable_index);
-  ScanVariables(results, units, scanned_indices,
-                [&](uint64_t unit_id, const ResultLayout& layout, const VariableParts& parts) {
-                  if (misalignment || parts[variable_index].empty()) return;
-                  const std::string& description = descriptions.at(&layout);
-                  if (!first_member) first_member = {unit_id, description};
-                  if (description != first_member->second) {
-                    misalignment = fmt::format("unit {} has {}, but unit {} has {}", unit_id, description,
-                                               first_member->first, first_member->second);
-                    return;
-                  }
-                  for (const size_t index : coordinate_indices) {
-                    if (parts[index].empty()) continue;
-                    if (const auto other_id =
-                            ExtendSequence(unit_id, EncodeCoordinate(layout.variables()[index], parts[index]),
-                                           longest_coordinates[index])) {
-                      misalignment = fmt::format("units {} and {} differ in the coordinate {}", *other_id,
-                                                 unit_id, layout.variables()[index].name);
-                    }
-                  }
-                });
+  ScanVariables(
+      results, units, scanned_indices,
+      [&](uint64_t unit_id, const ResultLayout& layout, const VariableParts& parts) {
+        if (misalignment || parts[variable_index].empty()) return;
+        const std::string& description = descriptions.at(&layout);
+        if (!first_member) first_member = {unit_id, description};
+        if (description != first_member->second) {
+          misalignment = fmt::format("unit {} has {}, but unit {} has {}", unit_id, description,
+                                     first_member->first, first_member->second);
+          return;
+        }
+        for (const size_t index : coordinate_indices) {
+          const ResultVariable& coordinate = layout.variables()[index];
+          const Bytes default_labels =
+              parts[index].empty()
+                  ? MakeDefaultLabels(coordinate, parts[variable_index][0].size() /
+                                                      layout.variables()[variable_index].format.size)
+                  : Bytes();
+          if (parts[index].empty() && default_labels.empty()) continue;
+          if (const auto other_id = ExtendSequence(
+                  unit_id,
+                  EncodeCoordinate(coordinate, parts[index].empty() ? std::vector<ByteView>{default_labels}
+                                                                    : parts[index]),
+                  longest_coordinates[index])) {
+            misalignment = fmt::format("units {} and {} differ in the coordinate {}", *other_id, unit_id,
+                                       coordinate.name);
+          }
+        }
+      });
   return misalignment;
 }
 

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/checksum.h"
+#include "datatype/missing_value.h"
 #include "datatype/packed_value.h"
 #include "table/input/text.h"
 
@@ -62,7 +63,8 @@ FieldNumber ReadOperandNumber(const StudyOperand& operand, const TypePtr& type, 
   const Field& field =
       *std::ranges::find(type->fields(), operand.path.substr(0, operand.path.find('[')), &Field::name);
   const ScalarFormat format = value.type->format();
-  return {ReadComparedValue(format, value.bytes.data()), std::ranges::equal(field.missing_value, value.bytes),
+  return {ReadComparedValue(format, value.bytes.data()),
+          IsMissingValue(format, value.bytes.data(), field.missing_value),
           format.encoding == Encoding::kBinary32};
 }
 

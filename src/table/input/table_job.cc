@@ -376,10 +376,6 @@ std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row
 
 bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }
 
-bool AreStudyAttributes(const std::string& attributes) {
-  return attributes.starts_with(R"({"study_version":1,)");
-}
-
 AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
   // An ordered_json takes linear time to find each of the shared inputs.

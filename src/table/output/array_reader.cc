@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/files/file_system.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
-#include "table/input/record_reader.h"
 #include "table/input/text.h"
 #include "table/output/element_values.h"
 #include "table/output/formats/array_formats.h"
@@ -235,8 +233,10 @@ TypedArray ApplyDeclaredType(const OutputDeclaration& declaration, const char* d
 }
 
 TypedArray ReadDescribedArray(const DescribedFormat& format, const OutputDeclaration& declaration,
-                              std::string_view contents) {
+                              std::string_view contents, const CompanionFiles& companions) {
   TypedArray array = format.read_array(declaration, contents);
+  if (format.format == ArrayFormat::kGeotiff || format.format == ArrayFormat::kEsriAscii)
+    ApplyCompanionFiles(declaration, format.format == ArrayFormat::kGeotiff, companions, array);
   // An offset that selects exactly the file's values does no harm.
   if (declaration.header_size + declaration.trailer_size > 0 && format.format != ArrayFormat::kEsriAscii) {
     if (RemoveMargins(declaration, contents) != AsText(array.elements))
@@ -264,68 +264,23 @@ std::optional<TypedArray> ReadByHeaderFile(const OutputDeclaration& declaration,
   if (declaration.header_size + declaration.trailer_size > 0)
     throw InvalidOutput(
         "is read by its header file (.hdr); remove offset and trailer, or declare format=raw");
-  return ApplyDeclaredType(declaration, "a grid with a header file (.hdr)",
-                           ReadEsriBinaryGrid(declaration, contents, *header, extension == ".flt"));
-}
-
-// A world file has the steps per column and per row, and then the center of the first cell.
-void ApplyWorldFile(std::string_view text, TypedArray& grid) {
-  std::vector<double> values;
-  for (RecordReader reader(text, kWhitespaceDelimiter); reader.ReadRecord();)
-    values.push_back(ParseNumber<double>(reader.cells()[0]).value_or(NAN));
-  if (values.size() != 6 || !std::ranges::all_of(values, [](double value) { return std::isfinite(value); }))
-    throw InvalidOutput(
-        "has a world file (.tfw) that is not six numbers; correct it, or declare coordinates=no");
-  grid.SetGridTransform({values[4] - (values[0] + values[2]) / 2, values[0], values[2],
-                         values[5] - (values[1] + values[3]) / 2, values[1], values[3]});
-}
-
-// Takes what the grid's own file lacks from the files beside it.
-void AddCompanionGeoreference(const OutputDeclaration& declaration, std::string_view contents,
-                              const CompanionFiles& companions, TypedArray& grid) {
-  if (grid.dimension_names.size() < 2 || IsNetcdfFile(contents) || grid.dimension_names.back() != "x") return;
-  if (IsTiffFile(contents) && declaration.saves_coordinates && grid.coordinates.empty() &&
-      !grid.attributes.contains(kGridTransformAttribute)) {
-    if (const std::optional<std::string> text = companions.ReadCompanion(".tfw")) ApplyWorldFile(*text, grid);
-  }
-  if (declaration.reference_system || grid.attributes.contains(kReferenceSystemAttribute)) return;
-  const std::string text(TrimWhitespace(RemoveFileMarks(companions.ReadCompanion(".prj").value_or(""))));
-  // SWMM and HEC-RAS have project files with that extension.
-  if (text.ends_with(']') && text.find("UNIT[") != std::string::npos)
-    grid.attributes[kReferenceSystemAttribute] = text;
-  if (ToLowerCase(text.substr(0, text.find_first_of(" \t"))) == "projection") {
-    throw InvalidOutput(
-        "has a projection file (.prj) of ArcInfo, which is not read; declare crs=EPSG:CODE, or crs=none");
-  }
-}
-
-// GDAL keeps there what the TIFF file's own tags do not hold.
-void RefuseAuxiliaryFile(const OutputDeclaration& declaration, const CompanionFiles& companions,
-                         const TypedArray& grid) {
-  const std::string text =
-      companions.ReadCompanion(companions.output_path.extension().string() + ".aux.xml").value_or("");
-  const auto refuse_element = [&](const char* name, const char* remedy) {
-    if (text.find(fmt::format("<{}", name)) != std::string::npos)
-      throw InvalidOutput(
-          fmt::format("has its {} in a .aux.xml file, which is not read; declare {}", name, remedy));
-  };
-  if (declaration.missing_value.empty()) refuse_element("NoDataValue", "missing=VALUE");
-  if (!declaration.reference_system && !grid.attributes.contains(kReferenceSystemAttribute))
-    refuse_element("SRS", "crs=EPSG:CODE, or crs=none");
-  if (declaration.saves_coordinates && grid.coordinates.empty() &&
-      !grid.attributes.contains(kGridTransformAttribute))
-    refuse_element("GeoTransform", "coordinates=no, or write a world file (.tfw)");
+  TypedArray grid = ReadEsriBinaryGrid(declaration, contents, *header, extension == ".flt");
+  ApplyCompanionFiles(declaration, false, companions, grid);
+  return ApplyDeclaredType(declaration, "a grid with a header file (.hdr)", std::move(grid));
 }
 
 TypedArray ReadAnyFormat(const OutputDeclaration& declaration, std::string_view contents,
                          const GetAbi& get_abi, const CompanionFiles& companions) {
   if (declaration.kind == OutputKind::kColumn) {
-    const bool is_grid = declaration.column.empty() && IsEsriAsciiGrid(contents);
-    return is_grid ? ReadEsriAsciiGrid(declaration, contents) : ReadTextArray(declaration, contents);
+    if (!declaration.column.empty() || !IsEsriAsciiGrid(contents))
+      return ReadTextArray(declaration, contents);
+    TypedArray grid = ReadEsriAsciiGrid(declaration, contents);
+    ApplyCompanionFiles(declaration, false, companions, grid);
+    return grid;
   }
   for (const DescribedFormat& format : kDescribedFormats) {
     if (declaration.format && declaration.format != format.format) continue;
-    if (format.is_format(contents)) return ReadDescribedArray(format, declaration, contents);
+    if (format.is_format(contents)) return ReadDescribedArray(format, declaration, contents, companions);
     if (declaration.format)
       throw InvalidOutput(contents.empty() ? "is empty" : fmt::format("is not {}", format.description));
   }
@@ -333,6 +288,34 @@ TypedArray ReadAnyFormat(const OutputDeclaration& declaration, std::string_view 
   if (std::optional<TypedArray> grid = ReadByHeaderFile(declaration, contents, companions))
     return std::move(*grid);
   return ReadUndescribedArray(declaration, contents, get_abi);
+}
+
+// `shape` differs from that of `array` only in lengths of 1. The dimensions that both have keep their names
+// and coordinates.
+void MatchDimensions(const std::vector<uint64_t>& shape, TypedArray& array) {
+  std::vector<std::string> names(shape.size());
+  size_t own_count = array.shape.size();
+  for (size_t index = shape.size(); index-- > 0;) {
+    while (shape[index] != 1 && array.shape[own_count - 1] == 1) --own_count;
+    const bool is_kept = own_count > 0 && array.shape[own_count - 1] == shape[index];
+    names[index] = is_kept ? array.dimension_names[--own_count] : fmt::format("dimension_{}", index);
+  }
+  std::erase_if(array.coordinates, [&](const TypedArray& coordinate) {
+    return !coordinate.dimension_names.empty() &&
+           std::ranges::find_first_of(coordinate.dimension_names, names) == coordinate.dimension_names.end();
+  });
+  for (TypedArray& coordinate : array.coordinates) {
+    for (auto index = std::ssize(coordinate.dimension_names); index-- > 0;) {
+      if (std::ranges::count(names, coordinate.dimension_names[index]) > 0) continue;
+      coordinate.dimension_names.erase(coordinate.dimension_names.begin() + index);
+      coordinate.shape.erase(coordinate.shape.begin() + index);
+      coordinate.has_variable_length &= index > 0;
+    }
+  }
+  if (std::min(names.size(), array.shape.size()) < 2 ||
+      !std::ranges::equal(std::span(names).last(2), std::span(array.dimension_names).last(2)))
+    array.attributes.erase(kGridTransformAttribute);
+  array.dimension_names = std::move(names);
 }
 
 void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array) {
@@ -349,9 +332,13 @@ void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array)
     if (lengths.size() > 1 && own_lengths.size() > 1 && lengths != own_lengths)
       throw InvalidOutput(
           fmt::format("has the shape {}; expected {}", fmt::join(array.shape, "x"), fmt::join(shape, "x")));
-    array.dimension_names.clear();
-    array.coordinates.clear();
-    array.attributes.erase(kGridTransformAttribute);
+    if (lengths == own_lengths && !declaration.shape.empty() && !array.dimension_names.empty()) {
+      MatchDimensions(shape, array);
+    } else {
+      array.dimension_names.clear();
+      array.coordinates.clear();
+      array.attributes.erase(kGridTransformAttribute);
+    }
   }
   array.shape = std::move(shape);
   array.has_variable_length = declaration.has_variable_length;
@@ -359,22 +346,10 @@ void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array)
 
 }  // namespace
 
-std::optional<std::string> CompanionFiles::ReadCompanion(std::string extension) const {
-  for (int attempt = 0; attempt < 2 && !output_path.empty(); ++attempt) {
-    const std::filesystem::path path = std::filesystem::path(output_path).replace_extension(extension);
-    if (std::error_code is_absent; is_regular_file(path, is_absent)) return ReadFile(path);
-    for (char& byte : extension) byte = static_cast<char>(std::toupper(byte));
-  }
-  return std::nullopt;
-}
-
 TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_view contents,
                            const GetAbi& get_producer_abi, const CompanionFiles& companions) {
   TypedArray array = ReadAnyFormat(declaration, contents, get_producer_abi, companions);
   if (array.elements.empty()) throw InvalidOutput("has no values");
-  AddCompanionGeoreference(declaration, contents, companions, array);
-  if (!array.dimension_names.empty() && IsTiffFile(contents))
-    RefuseAuxiliaryFile(declaration, companions, array);
   if (declaration.reference_system)
     array.attributes[kReferenceSystemAttribute] = *declaration.reference_system;
   if (declaration.reference_system == "") array.attributes.erase(kReferenceSystemAttribute);
@@ -384,13 +359,7 @@ TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_vie
     throw InvalidOutput(fmt::format("has more than {} dimensions", kMaxDimensionCount));
   if (!declaration.saves_coordinates) array.coordinates.clear();
   if (!declaration.units.empty()) array.units = declaration.units;
-  if (!declaration.missing_value.empty()) {
-    const std::optional<Bytes> marker = ParseElement(array.format, declaration.missing_value);
-    if (!marker)
-      throw InvalidOutput(fmt::format("has the type {}, which cannot hold missing={}",
-                                      GetCTypeName(array.c_type), declaration.missing_value));
-    array.AddMissingValue(*marker);
-  }
+  array.DeclareMissingValue(declaration.missing_value);
   if (declaration.precision > 0 && !CanHavePrecision(array.format))
     throw InvalidOutput(
         fmt::format("has the type {}; precision needs float or double", GetCTypeName(array.c_type)));

@@ -1,21 +1,13 @@
 // Reads an --output-array or --output-column in any format, and checks it against its declaration.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 
+#include "table/output/companion_files.h"
 #include "table/output/output_declaration.h"
 #include "table/output/typed_array.h"
 
 namespace metacomm {
-
-// The file of an output, for the files beside it that describe it: a header, a projection or a world file.
-struct CompanionFiles {
-  std::filesystem::path output_path;  // Empty for the standard output.
-
-  // Returns the contents of the file with that extension, in lower or upper case, in place of the output's.
-  std::optional<std::string> ReadCompanion(std::string extension) const;
-};
 
 // `get_producer_abi` is called only if the contents leave the format of their numbers open. Throws
 // InvalidOutput, or kNotFound if this host lacks the format's library.

@@ -22,8 +22,9 @@ std::vector<std::string_view> ListKeys(OutputKind kind) {
   if (kind == OutputKind::kArray)
     return {"format",      "variable", "type",    "shape",  "units",   "missing",    "precision",
             "coordinates", "crs",      "records", "offset", "trailer", "row_header", "store"};
-  return {"column",    "type",    "shape",  "units",  "missing", "precision",    "skip", "footer",
-          "delimiter", "decimal", "widths", "ragged", "comment", "missing_text", "store"};
+  return {"column",  "type",         "shape",       "units",   "missing", "precision",
+          "skip",    "footer",       "delimiter",   "decimal", "widths",  "ragged",
+          "comment", "missing_text", "coordinates", "crs",     "store"};
 }
 
 // Splits at commas, except after a backslash, or in double quotes that enclose a whole part or its value.
@@ -129,6 +130,13 @@ class DeclarationParser {
       if (!IsValidPrecision(declaration_.precision))
         ThrowInvalidArgument(fmt::format("precision={} is not a positive number such as 0.001", value));
     }
+    if (key == "coordinates")
+      declaration_.saves_coordinates = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
+    if (key == "crs") {
+      if (value != "none" && !ParseEpsgCodes(value))
+        ThrowInvalidArgument(fmt::format("crs={} is not EPSG:CODE, EPSG:HORIZONTAL+VERTICAL or none", value));
+      declaration_.reference_system = value == "none" ? "" : value;
+    }
     option_.kind == OutputKind::kArray ? ParseArraySetting(key, value) : ParseTextSetting(key, value);
   }
 
@@ -145,13 +153,6 @@ class DeclarationParser {
                                                       {"modflow", kModflow}});
     }
     if (key == "variable") declaration_.variable = value;
-    if (key == "coordinates")
-      declaration_.saves_coordinates = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
-    if (key == "crs") {
-      if (value != "none" && !ParseEpsgCodes(value))
-        ThrowInvalidArgument(fmt::format("crs={} is not EPSG:CODE, EPSG:HORIZONTAL+VERTICAL or none", value));
-      declaration_.reference_system = value == "none" ? "" : value;
-    }
     if (key == "row_header") declaration_.row_header_size = ParseCount(value, 1);
     if (key != "records") return;
     const std::vector<std::string_view> bounds = SplitText(value, ':');

@@ -34,14 +34,14 @@ struct OutputDeclaration {
   std::string missing_value;  // A number, or empty.
 
   StorePolicy store = StorePolicy::kMaster;
+  bool saves_coordinates = true;
+  std::optional<std::string> reference_system;  // Replaces that of the file; empty for none.
 
   // kArray.
   std::optional<ArrayFormat> format;  // Detected if absent.
   std::string variable;
   RecordSelection records;
   uint64_t row_header_size = 0;
-  bool saves_coordinates = true;
-  std::optional<std::string> reference_system;  // Replaces that of the file; empty for none.
 
   // kColumn. An absent value is detected.
   std::optional<char> delimiter, decimal_mark;

@@ -88,8 +88,14 @@ void VisitMatches(ByteView elements, ByteView element, const Visitor& visit) {
 }
 
 template <typename Float>
-TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type) {
+TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type,
+                    std::string_view declared_text) {
   constexpr auto kMarker = static_cast<Float>(kDefaultFloatFillValue);
+  const Float declared_marker = ParseNumber<Float>(declared_text).value_or(NAN);
+  // The scale and the offset may have been rounded to floats. The next packed integer is still a value.
+  const Float tolerance =
+      std::min(2 * std::numeric_limits<float>::epsilon() * (std::abs(declared_marker) + std::abs(offset)),
+               std::abs(scale) / 4);
   TypedArray array = MakeEmptyArray(c_type);
   if (!packed.missing_value.empty()) {
     array.missing_value.resize(sizeof kMarker);
@@ -99,7 +105,8 @@ TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c
   uint8_t* destination = array.elements.data();
   VisitElementValues(packed, [&](size_t, std::optional<double> value) {
     if (!value) throw InvalidOutput("has a scale factor for integers that a double cannot hold");
-    const Float number = static_cast<Float>(*value) * scale + offset;
+    Float number = static_cast<Float>(*value) * scale + offset;
+    if (std::abs(number - declared_marker) <= tolerance) number = declared_marker;
     std::memcpy(destination, &number, sizeof number);
     destination += sizeof number;
   });
@@ -157,6 +164,15 @@ void TypedArray::AddMissingValue(const Bytes& marker) {
     return;
   VisitMatches(elements, previous,
                [&](size_t index) { std::ranges::copy(marker, &elements[index * format.size]); });
+}
+
+void TypedArray::DeclareMissingValue(std::string_view text) {
+  if (text.empty()) return;
+  const std::optional<Bytes> marker = ParseElement(format, text);
+  if (!marker)
+    throw InvalidOutput(
+        fmt::format("has the type {}, which cannot hold missing={}", GetCTypeName(c_type), text));
+  AddMissingValue(*marker);
 }
 
 void TypedArray::SetNoDataValue(std::string_view text, std::string_view declared_value) {
@@ -219,11 +235,13 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
   });
 }
 
-void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type) {
+void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type,
+                              std::string_view declared_marker) {
   if (scale == 1 && offset == 0) return;
-  TypedArray unpacked = unpacked_type == CType::kFloat ? UnpackAs(*this, static_cast<float>(scale),
-                                                                  static_cast<float>(offset), unpacked_type)
-                                                       : UnpackAs(*this, scale, offset, unpacked_type);
+  TypedArray unpacked = unpacked_type == CType::kFloat
+                            ? UnpackAs(*this, static_cast<float>(scale), static_cast<float>(offset),
+                                       unpacked_type, declared_marker)
+                            : UnpackAs(*this, scale, offset, unpacked_type, declared_marker);
   c_type = unpacked.c_type;
   format = unpacked.format;
   elements = std::move(unpacked.elements);

@@ -63,6 +63,8 @@ struct TypedArray {
   // Makes `marker` the missing value. It replaces the elements that have the previous one, unless that is
   // NaN.
   void AddMissingValue(const Bytes& marker);
+  // The same for the text of `missing=`, unless it is empty.
+  void DeclareMissingValue(std::string_view text);
   // Makes the number `text` of a grid's header the missing value, unless the type has no such value.
   // Other text is an error without a `declared_value`.
   void SetNoDataValue(std::string_view text, std::string_view declared_value);
@@ -71,7 +73,8 @@ struct TypedArray {
   // Replaces the values outside these bounds by the missing value, which it chooses if there is none.
   void MarkInvalidValues(double minimum, double maximum);
   // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
-  void UnpackValues(double scale, double offset, CType unpacked_type);
+  // A value that differs from the number `declared_marker` only by that computation's rounding becomes it.
+  void UnpackValues(double scale, double offset, CType unpacked_type, std::string_view declared_marker = "");
 };
 
 // Returns an array without elements, of an integer type of fixed width, float or double.

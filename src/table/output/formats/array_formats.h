@@ -30,6 +30,12 @@ TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_
 std::vector<TypedArray> ReadNetcdfFloatVariables(std::string_view contents);
 
 bool IsTiffFile(std::string_view contents);
+// The values are still packed, with these attributes, which a companion file may override.
+constexpr const char *kScaleAttribute = "scale_factor", *kOffsetAttribute = "add_offset";
+[[noreturn]] inline void RefuseControlPoints() {
+  throw InvalidOutput(
+      "has ground control points, which give no grid; resample it with gdalwarp, or declare coordinates=no");
+}
 TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_view contents);
 
 // Returns the contents of each record of a sequential unformatted file of Fortran, whose markers have 4 or 8

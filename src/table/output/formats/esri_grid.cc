@@ -107,9 +107,16 @@ void ApplyHeader(const OutputDeclaration& declaration, const GridHeader& header,
 // As in GDAL, a .flt file has floats of 32 bits, and any other unsigned bytes, unless the header differs.
 TypedArray MakeBinaryGrid(const GridHeader& header, bool is_float_file) {
   const std::string pixel_type = header.GetWord("pixeltype"), byte_order = header.GetWord("byteorder");
-  const bool is_float = pixel_type.empty() ? is_float_file : pixel_type == "float";
+  const bool is_float = pixel_type.empty() ? is_float_file : pixel_type.starts_with("float");
   const bool is_signed =
-      pixel_type == "signedint" || (pixel_type.empty() && header.GetWord("nodata").starts_with('-'));
+      pixel_type.starts_with("signed") || (pixel_type.empty() && header.GetWord("nodata").starts_with('-'));
+  if (!pixel_type.empty() && !is_float && !is_signed && !pixel_type.starts_with("unsigned")) {
+    throw InvalidOutput(
+        fmt::format("has the unknown pixeltype {} in {}; write FLOAT, SIGNEDINT or UNSIGNEDINT, or declare "
+                    "format=raw with "
+                    "type and missing",
+                    QuoteText(pixel_type), header.description));
+  }
   const uint64_t bit_count = header.GetLength("nbits", is_float ? 32 : 8);
   using enum CType;
   const auto types = is_float    ? std::map<uint64_t, CType>{{32, kFloat}, {64, kDouble}}

@@ -76,14 +76,11 @@ class GeotiffReader {
     ReadPixels(image);
     image.UnifyMissingValues();
     AddGeoreference(declaration, image);
-    const auto get_number = [&](std::string_view role, double default_value) {
-      const std::string text = GetBandItem(role, image.shape[0]);
-      if (const auto number = text.empty() ? default_value : ParseNumber<double>(TrimWhitespace(text)))
-        return *number;
-      throw InvalidOutput(fmt::format("has the {} {}, which is no number; save it with --output-file", role,
-                                      QuoteText(text)));
-    };
-    image.UnpackValues(get_number("scale", 1), get_number("offset", 0), CType::kDouble);
+    for (const auto& [role, key] :
+         {std::pair("scale", kScaleAttribute), std::pair("offset", kOffsetAttribute)}) {
+      if (std::string text = GetBandItem(role, image.shape[0]); !text.empty())
+        image.attributes[key] = std::move(text);
+    }
     image.units = GetBandItem("unittype", image.shape[0]);
     if (image.shape[0] == 1) {
       image.shape.erase(image.shape.begin());
@@ -274,11 +271,12 @@ class GeotiffReader {
                point = GetArray<double>(kTiePointTag, TIFF_DOUBLE);
     const auto matrix = GetArray<double>(kTransformationTag, TIFF_DOUBLE);
     GridTransform transform{};
-    if (scale.size() >= 2 && point.size() == 6) {
+    if (scale.size() >= 2 && point.size() >= 6) {
       transform = {point[3] - point[0] * scale[0], scale[0], 0, point[4] + point[1] * scale[1], 0, -scale[1]};
     } else if (matrix.size() == 16) {
       transform = {matrix[3], matrix[0], matrix[1], matrix[7], matrix[4], matrix[5]};
     } else {
+      if (point.size() > 6 && declaration.saves_coordinates) RefuseControlPoints();
       return;
     }
     if (keys.GetCode(kRasterTypeKey) == kPixelIsPoint) {

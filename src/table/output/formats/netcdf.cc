@@ -174,7 +174,7 @@ class NetcdfReader {
     if (FindElementType(variable.GetType(), false).value_or(CType::kChar) == CType::kChar)
       throw InvalidOutput(fmt::format("has a NetCDF variable {} that does not hold numbers",
                                       QuoteText(declaration.variable)));
-    TypedArray array = ReadArray(variable);
+    TypedArray array = ReadArray(variable, false, declaration.missing_value);
     if (declaration.saves_coordinates) AddCoordinates(variable, array);
     AddGridMapping(variable, array);
     return array;
@@ -339,7 +339,8 @@ class NetcdfReader {
   }
 
   // CF allows no missing value in the coordinate of a dimension.
-  TypedArray ReadArray(const Variable& variable, bool is_dimension_coordinate = false) {
+  TypedArray ReadArray(const Variable& variable, bool is_dimension_coordinate = false,
+                       std::string_view declared_marker = "") {
     const nc_type type = variable.GetType();
     TypedArray array =
         MakeEmptyArray(FindElementType(type, ToLowerCase(variable.ReadText("_Unsigned")) == "true").value());
@@ -379,7 +380,7 @@ class NetcdfReader {
         range.is_float && !array.format.is_float() && (!scale.empty() || !offset.empty());
     if (!is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     array.UnpackValues(scale.empty() ? 1 : scale[0], offset.empty() ? 0 : offset[0],
-                       is_single ? CType::kFloat : CType::kDouble);
+                       is_single ? CType::kFloat : CType::kDouble, declared_marker);
     if (is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     return array;
   }
@@ -456,6 +457,25 @@ class NetcdfReader {
     for (const TypedArray& coordinate : array.coordinates) {
       if (name.empty())
         name = FindVariable(variable.group_id, coordinate.name).value().ReadText("grid_mapping");
+    }
+    std::map<std::string_view, std::string_view> mappings;  // By coordinate.
+    std::string_view mapping;
+    for (std::string_view word : SplitText(name, ' ')) {
+      if (const size_t colon = word.find(':'); colon != std::string_view::npos) {
+        mapping = word.substr(0, colon);
+        word.remove_prefix(colon + 1);
+      }
+      if (!mapping.empty()) mappings.try_emplace(word, mapping);
+    }
+    // An export takes x and y from the last two dimensions, or else from the first auxiliary coordinates.
+    std::vector<std::string> axis_names(array.dimension_names.rbegin(), array.dimension_names.rend());
+    axis_names.resize(std::min<size_t>(axis_names.size(), 2));
+    for (const TypedArray& coordinate : array.coordinates) {
+      if (coordinate.dimension_names != std::vector{coordinate.name}) axis_names.push_back(coordinate.name);
+    }
+    for (const std::string& axis_name : axis_names) {
+      if (mappings.contains(axis_name))
+        return FindVariable(variable.group_id, std::string(mappings[axis_name]));
     }
     return FindVariable(variable.group_id, name.substr(0, name.find(':')));
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "table/input/text.h"
 #include "table/output/typed_array.h"
@@ -439,7 +440,7 @@ std::string DescribeGridMapping(const GridMapping& mapping) {
     std::string text = mapping.read_text(name);
     if (const std::optional<double> code = FindMappingValue(mapping, {name}))
       text = fmt::format("EPSG:{}", *code);
-    if (ParseEpsgCodes(text)) return text;
+    if (const std::optional<std::string> system = ParseReferenceSystem(text)) return *system;
   }
   return DescribeMappingParameters(mapping);
 }
@@ -452,6 +453,41 @@ std::optional<EpsgCodes> ParseEpsgCodes(std::string_view text) {
                  vertical = ParseNumber<uint32_t>(parts.back()).value_or(0);
   if (parts.size() > 2 || horizontal == 0 || vertical == 0) return std::nullopt;
   return EpsgCodes{horizontal, parts.size() == 2 ? vertical : 0};
+}
+
+std::optional<std::string> ParseReferenceSystem(std::string_view text) {
+  text = TrimWhitespace(text);
+  if (text.ends_with(']') && std::isalpha(static_cast<unsigned char>(text[0])) != 0) return std::string(text);
+  constexpr size_t kMaxCodeSize = 100;
+  static const std::regex kCode(
+      R"((?:(?:\+init=)?epsg: ?|urn:ogc:def:crs:epsg:[\d.]*:)?(\d+(?:\+\d+)?)(?:\.0)?(?: \+no_defs| \+type=crs)*)",
+      std::regex::icase);
+  std::match_results<std::string_view::const_iterator> match;
+  if (text.size() > kMaxCodeSize || !std::regex_match(text.begin(), text.end(), match, kCode))
+    return std::nullopt;
+  const std::string system = "EPSG:" + match.str(1);
+  return ParseEpsgCodes(system) ? std::optional(system) : std::nullopt;
+}
+
+std::optional<EpsgCodes> FindEpsgCodes(std::string_view system) {
+  if (!system.starts_with("PROJC") && !system.starts_with("GEOGC")) return ParseEpsgCodes(system);
+  // An element has its own code last. In ESRI's form, a vertical system follows the horizontal one.
+  constexpr size_t kTailSize = 40;
+  static const std::regex kOwnCode(R"re(\["EPSG", ?"?(\d+)"?\]\s*\]$)re");
+  std::vector<std::string> codes;
+  int depth = 0;
+  bool is_quoted = false;
+  for (size_t end = 1; end <= system.size(); ++end) {
+    const char byte = system[end - 1];
+    is_quoted ^= byte == '"';
+    if (!is_quoted && byte == '[') ++depth;
+    if (is_quoted || byte != ']' || --depth > 0) continue;
+    const std::string tail(system.substr(0, end).substr(end - std::min(end, kTailSize)));
+    std::smatch match;
+    if (!std::regex_search(tail, match, kOwnCode)) return std::nullopt;
+    codes.push_back(match.str(1));
+  }
+  return ParseEpsgCodes(fmt::format("EPSG:{}", fmt::join(codes, "+")));
 }
 
 bool IsGeographicCode(uint32_t code) {

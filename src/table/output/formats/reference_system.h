@@ -46,10 +46,15 @@ std::string DescribeGridMapping(const GridMapping& mapping);
 
 struct EpsgCodes {
   uint32_t horizontal = 0, vertical = 0;  // `vertical` is 0 unless the system is compound.
+  bool operator==(const EpsgCodes&) const = default;
 };
 
 // Returns nullopt unless `text` is "EPSG:CODE" or "EPSG:HORIZONTAL+VERTICAL".
 std::optional<EpsgCodes> ParseEpsgCodes(std::string_view text);
+// Returns WKT as it is, and an EPSG code in any usual spelling as "EPSG:CODE". Otherwise returns nullopt.
+std::optional<std::string> ParseReferenceSystem(std::string_view text);
+// Like ParseEpsgCodes, but also takes WKT that states its own codes.
+std::optional<EpsgCodes> FindEpsgCodes(std::string_view system);
 // Whether the EPSG code is that of a geographic system, as opposed to a projected one.
 bool IsGeographicCode(uint32_t code);
 

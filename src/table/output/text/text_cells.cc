@@ -71,6 +71,43 @@ struct DecimalEvidence {
   }
 };
 
+// Between semicolons, "1.200" beside "950" may have a thousands separator, unless another number shows the
+// decimal mark. An integer of four digits in the same column shows that there are no separators.
+void CheckThousandsPoint(const OutputDeclaration& declaration, const TextLayout& layout,
+                         std::string_view text) {
+  struct ColumnEvidence {
+    std::string point_example;
+    size_t max_digit_count = 0;  // Of its integers.
+  };
+  std::map<size_t, ColumnEvidence> columns;
+  ColumnEvidence all_columns;
+  std::string buffer;
+  size_t row_count = 0;
+  for (CellReader reader(declaration, layout, text); reader.ReadRow(); ++row_count) {
+    for (size_t index = 0; index < reader.cells().size(); ++index) {
+      const std::string_view cell = reader.cells()[index];
+      DecimalEvidence evidence;
+      evidence.AddCell(cell, reader.line_number(), buffer);
+      if (!evidence.point_example.empty() || !evidence.comma_example.empty()) return;
+      if (index != layout.column_index.value_or(index)) continue;
+      for (ColumnEvidence* column : {&columns[index], &all_columns}) {
+        if (column->point_example.empty()) column->point_example = evidence.ambiguous_point_example;
+        if (ClassifyCell(cell) == CellKind::kInteger)
+          column->max_digit_count =
+              std::max<size_t>(column->max_digit_count, std::ranges::count_if(cell, IsDigit));
+      }
+    }
+  }
+  if (row_count == 1) columns = {{0, all_columns}};
+  for (const auto& [index, column] : columns) {
+    if (column.point_example.empty() || column.max_digit_count == 0 || column.max_digit_count > 3) continue;
+    throw InvalidOutput(fmt::format(
+        "has {} among integers, whose point is ambiguous; declare decimal=point, or decimal=comma if it "
+        "separates thousands",
+        column.point_example));
+  }
+}
+
 // The first byte of `delimiters` that the first row has.
 char FindDelimiter(std::string_view text, std::string_view delimiters) {
   while (!text.empty()) {
@@ -293,6 +330,7 @@ std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, st
 std::optional<char> FindDecimalMark(const OutputDeclaration& declaration, const TextLayout& layout,
                                     std::string_view text) {
   if (declaration.decimal_mark) return declaration.decimal_mark;
+  if (layout.delimiter == ';') CheckThousandsPoint(declaration, layout, text);
   if (layout.is_rdb || text.find(layout.delimiter == ',' ? '"' : ',') == kNotFound) return '.';
   DecimalEvidence all_cells, saved_cells;
   std::string buffer;
@@ -417,6 +455,10 @@ bool CellReader::AppendTouchingNumbers(std::string_view cell) {
   }
   const auto is_text = [](std::string_view part) { return ClassifyCell(part) == CellKind::kText; };
   if (std::ranges::any_of(parts, is_text) || (cell.find('.') == kNotFound && !cell.starts_with('-')))
+    return false;
+  // A format that writes "+" does so for each number, so "10+50.25" is a river station.
+  if (parts.size() > 1 && parts[1].starts_with('+') && !cell.starts_with('+') &&
+      ClassifyCell(parts[0]) == CellKind::kInteger)
     return false;
   for (size_t index = 0; index < parts.size(); ++index) {
     std::string_view number = parts[index];

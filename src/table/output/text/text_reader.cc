@@ -272,7 +272,7 @@ class TextReading {
   std::optional<ElementBuffer> ReadPlainGrid() const {
     if (declaration_.has_variable_length || declaration_.has_declared_shape ||
         declaration_.shape.size() != 2 || layout_.delimiter != kWhitespaceDelimiter ||
-        !declaration_.field_widths.empty() || decimal_mark_ != '.')
+        !declaration_.field_widths.empty() || !declaration_.missing_texts.empty() || decimal_mark_ != '.')
       return std::nullopt;
     const uint64_t max_count =
         std::min<uint64_t>(declaration_.shape[0] * declaration_.shape[1], text_.size() / 2);
@@ -354,22 +354,33 @@ class TextReading {
                        QuoteSettingValue(fmt::to_string(fmt::join(texts, ":"))));
   }
 
+  // A text that is a number also stands for its other spellings.
+  bool IsMissingText(std::string_view cell) {
+    return std::ranges::any_of(declaration_.missing_texts, [&](const std::string& text) {
+      const std::optional<double> marker = ParseNumber<double>(text);
+      return text == cell || (marker && (ParseNumber<double>(cell) == marker ||
+                                         (NormalizeNumber(cell, decimal_mark_.value_or('.'), buffer_) &&
+                                          ParseNumber<double>(buffer_) == marker)));
+    });
+  }
+
   template <typename Number>
   void AppendNumber(std::string_view cell) {
+    if (IsMissingText(cell)) return array_.AppendElements(AsText(array_.missing_value));
     std::string_view number = cell;
     std::optional<Number> value = decimal_mark_ == ',' ? std::nullopt : ParseNumber<Number>(cell);
     if (!value) value = ParseNumber<Number>(number = NormalizeCell(cell));
     if constexpr (std::is_floating_point_v<Number>) {
       // A number that underflows rounds to zero, as any other rounds to the nearest float.
-      if (!value && std::abs(ParseNumber<long double>(number).value_or(1)) < 1)
+      if (!value && ClassifyCell(number) == CellKind::kReal &&
+          std::abs(std::strtod(std::string(number).c_str(), nullptr)) < 1)
         value = number[0] == '-' ? -Number{0} : 0;
       if (value && !declaration_.has_declared_type && !KeepsDigits(number, *value))
         RefuseCell(cell,
                    ", which a double cannot hold; declare type=int64 or type=long_double, or type=double to "
                    "round it");
     }
-    if (!value &&
-        (cell.empty() || cell == "NA" || std::ranges::count(declaration_.missing_texts, cell) > 0)) {
+    if (!value && (cell.empty() || cell == "NA")) {
       if (array_.missing_value.empty())
         RefuseCell(cell, "; declare missing=nan or missing=VALUE to save an empty cell as a missing value");
       return array_.AppendElements(AsText(array_.missing_value));

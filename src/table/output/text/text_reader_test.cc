@@ -223,6 +223,26 @@ TEST(TextReaderTest, RowsAreEquallyLongOrWrapRegularly) {
                   {"", "   16   17   18   19\n   12   1310014   15\n", "on line 2"}});
 }
 
+TEST(TextReaderTest, PointAmongIntegersIsAmbiguousBetweenSemicolons) {
+  ExpectProblems(
+      {{",column=Q", "t;Q\n1;950\n2;1.200\n", "'1.200' on line 3"}, {"", "1.200;950\n", "decimal=point"}});
+  ExpectValues({{",column=Q,decimal=comma", "t;Q\n1;950\n2;1.200\n", "950 1200"},
+                {",column=Q,decimal=point", "t;Q\n1;950\n2;1.200\n", "950 1.2"},
+                {",column=Q", "t;Q\n0.5;950\n2;1.200\n", "950 1.2"},
+                {",column=Q", "t;Q\n1;9500\n2;1.200\n", "9500 1.2"},
+                {"", "1;1.200\n2;3.400\n", "1 1.2 2 3.4"}});
+}
+
+TEST(TextReaderTest, MissingTextMayBeANumber) {
+  ExpectValues({{",missing=-999,missing_text=-888:inf", "1 -888 -888.00 Infinity\n", "1 -999 -999 -999"}});
+}
+
+// No long double holds these, as that of ppc32 does not hold 1e-400.
+TEST(TextReaderTest, UnderflowDoesNotDependOnTheRangeOfLongDouble) {
+  ExpectValues({{",type=double", "1e-5000 -1D-5000\n", "0 -0"}});
+  ExpectProblems({{",type=double", "1e5000\n", "expected a number"}});
+}
+
 TEST(TextReaderTest, ReadsFortranOutput) {
   ExpectValues({{"", " 3*0.0 1.5\n 2\n", "0 0 0 1.5 2"},
                 {",column=3", "2*1 5\n1 2 6\n", "5 6"},
