@@ -48,10 +48,10 @@ def test_ground_control_points_need_a_declaration(workspace):
     run_member(workspace, "--output-array=depth=f.tif,coordinates=no")
 
 
-def test_external_mask_gets_the_declared_marker(workspace):
+def test_external_mask_gets_the_declared_marker(workspace, monkeypatch):
     source = write_grid(workspace.directory / "grids" / "source.tif")
-    with gdal.config_option("GDAL_TIFF_INTERNAL_MASK", "NO"):
-        gdal.Translate(str(source.with_name("f.tif")), str(source), options="-a_nodata none -mask mask,1")
+    monkeypatch.setenv("GDAL_TIFF_INTERNAL_MASK", "NO")
+    gdal.Translate(str(source.with_name("f.tif")), str(source), options="-a_nodata none -mask mask,1")
     assert "declare missing=" in run_member(workspace, "--output-array=depth=f.tif", 1)
     run_member(workspace, "--output-array=depth=f.tif,missing=-1")
     expected = numpy.where(DEPTH == -9999, numpy.nan, DEPTH)

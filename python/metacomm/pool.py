@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import concurrent.futures
+import dataclasses
 import functools
 import numbers
 import os
@@ -38,8 +39,22 @@ class ClosedPoolError(RuntimeError, ValueError):
     """An Executor raises the first base class, and a closed file the second."""
 
 
+@dataclasses.dataclass
+class EmptyRows:
+    """Takes the place of the iterables of a map whose calls have no argument."""
+
+    row_count: int
+
+
+def transpose_rows(iterable: Iterable[Iterable[Any]]) -> tuple[Any, ...]:
+    rows = list(iterable)
+    return tuple(zip(*rows, strict=True)) or (EmptyRows(len(rows)),)
+
+
 def pack_items(iterables: tuple[Any, ...]) -> tuple[Column, tuple[Any, ...]]:
     """Also returns the functions and classes that must travel with the items."""
+    if len(iterables) == 1 and isinstance(iterables[0], EmptyRows):
+        return make_argument_column([pickle_arguments(((), {}))[0]] * iterables[0].row_count), ()
     if len(iterables) == 1:
         is_array = hasattr(iterables[0], "shape") and not hasattr(iterables[0], "columns")
         # Iteration over a Series or Index gives built-in numbers, which are wider than its own.
@@ -181,7 +196,7 @@ class Pool(concurrent.futures.Executor):
 
     def starmap(self, function: Callable[..., Result], iterable: Iterable[Iterable[Any]]) -> list[Result]:
         """Like `map`, with the arguments of each call in one item, as in multiprocessing.Pool."""
-        return self.map(function, *zip(*iterable, strict=True))
+        return self.map(function, *transpose_rows(iterable))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Ends the job after the calls. It is also called at the end of a `with` block, and at exit."""
@@ -297,4 +312,4 @@ class PoolView:
         return self._pool._map(self._resources, function, iterables, timeout)
 
     def starmap(self, function: Callable[..., Result], iterable: Iterable[Iterable[Any]]) -> list[Result]:
-        return self.map(function, *zip(*iterable, strict=True))
+        return self.map(function, *transpose_rows(iterable))

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/checksum.h"
+#include "datatype/missing_value.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
 #include "summary/fold/tile_builder.h"
@@ -301,8 +302,7 @@ void FoldArray::ConvertElements(ByteView packed, double* output) const {
   for (; !packed.empty(); packed = packed.subspan(format.size)) {
     std::string text;
     AppendScalarText(format, packed.data(), text);
-    const bool is_missing =
-        std::ranges::equal(packed.first(format.size), missing_value) || text.ends_with(')');
+    const bool is_missing = IsMissingValue(format, packed.data(), missing_value) || text.ends_with(')');
     *output++ = is_missing ? NAN : std::strtod(text.c_str(), nullptr);
   }
 }

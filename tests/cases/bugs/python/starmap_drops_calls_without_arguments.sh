@@ -5,7 +5,6 @@
 # Expected: three results, or an error.
 # Cause: Pool.starmap and PoolView.starmap (python/metacomm/pool.py) transpose the rows, which leaves no iterable.
 # CONTROL=1 passes one argument in each row.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'

@@ -6,7 +6,6 @@
 # Cause: ParseElement (src/table/output/typed_array.cc) reads the marker as a double, so it differs from the cell, which is
 # read as a long double. The master compares both after rounding to double, and FoldArray::ConvertElements before it.
 # CONTROL=1 leaves the field at the master.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/formats.sh"
 
 require_commands ncdump
