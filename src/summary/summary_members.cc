@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "table/input/text.h"
+#include "export/key_column.h"
 
 namespace metacomm {
 namespace {
@@ -39,6 +40,13 @@ std::vector<std::vector<uint64_t>> ListGroups(const MemberTable& table, size_t c
   return groups;
 }
 
+[[noreturn]] void RefuseSkippedRow(const SummaryDefinition& definition, uint64_t row_index) {
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("cannot summarize the skipped row {}{}. If that means no flood, give --missing-as 0 "
+                          "(missing_as=0 in Python or a study file). To leave it out, give --missing-as omit",
+                          row_index, definition.group_column.empty() ? "" : ", whose group has no result"));
+}
+
 }  // namespace
 
 SummaryMembers::SummaryMembers(const SummaryDefinition& definition, const MemberTable* table,
@@ -54,6 +62,8 @@ SummaryMembers::SummaryMembers(const SummaryDefinition& definition, const Member
                             definition.weight_column, unit_id, QuoteText(cell)));
   };
   const auto add_member = [&](std::span<const uint64_t> unit_ids) {
+    if (definition.missing_as.kind == MissingAs::Kind::kRefuse && !units.saved.Contains(unit_ids[0]))
+      RefuseSkippedRow(definition, unit_ids[0]);
     ++size_;
     std::ranges::copy_if(unit_ids, std::back_inserter(unit_ids_),
                          [&](uint64_t unit_id) { return units.saved.Contains(unit_id); });
@@ -67,13 +77,16 @@ SummaryMembers::SummaryMembers(const SummaryDefinition& definition, const Member
     }
   };
   const RangeSet skipped_units =
-      definition.missing_as.kind == MissingAs::Kind::kReplace ? units.skipped : RangeSet();
+      definition.missing_as.kind == MissingAs::Kind::kOmit ? RangeSet() : units.skipped;
   if (definition.group_column.empty()) {
     for (const RangeSet* set : {&units.saved, &skipped_units})
       set->ForEach([&](uint64_t unit_id) { add_member({&unit_id, 1}); });
     return;
   }
   const size_t group_index = FindSummaryColumn(table, definition.group_column, "--maximum-by");
+  RangeSet rows = units.saved;
+  rows.Insert(skipped_units);
+  CheckKeyColumn(*table, group_index, rows);
   offsets_ = {0};
   for (const std::vector<uint64_t>& group : ListGroups(*table, group_index, units, skipped_units)) {
     add_member(group);

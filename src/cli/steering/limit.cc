@@ -5,6 +5,7 @@
 #include "ensemble/ensemble.h"
 #include "export/run_results.h"
 #include "launcher/supervisor/control.h"
+#include "table/input/table_job.h"
 
 namespace metacomm {
 namespace {
@@ -16,6 +17,10 @@ struct LimitArguments {
 
 int RunLimit(const LimitArguments& arguments) {
   CheckOutputDirectory(arguments.directory);
+  if (HasStoredStudy(arguments.directory)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "a study can have no limit; `metacomm cancel` stops it, and keeps its results");
+  }
   if (arguments.unit_count > 0 && RunResults(arguments.directory).state().addition_position != 0) {
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("the program of the job in {} adds units, so it decides when there are enough",

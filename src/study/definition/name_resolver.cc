@@ -8,6 +8,7 @@
 
 #include "table/input/text.h"
 #include "table/output/output_declaration.h"
+#include "export/key_column.h"
 
 namespace metacomm {
 namespace {
@@ -16,13 +17,18 @@ namespace {
   throw Error(ErrorCode::kInvalidArgument, message);
 }
 
-// Whether `text` is one or more indices such as "[3][0]".
-bool IsIndexList(std::string_view text) {
-  if (!text.ends_with(']')) return false;
+// Returns nullopt unless `text` is empty, or has only indices such as "[3][0]".
+std::optional<std::vector<uint64_t>> ParseIndexList(std::string_view text) {
+  std::vector<uint64_t> indices;
+  if (text.empty()) return indices;
+  if (!text.ends_with(']')) return std::nullopt;
   text.remove_suffix(1);
-  return std::ranges::all_of(SplitText(text, ']'), [](std::string_view part) {
-    return part.starts_with('[') && ParseNumber<uint64_t>(part.substr(1));
-  });
+  for (const std::string_view part : SplitText(text, ']')) {
+    const auto index = part.starts_with('[') ? ParseNumber<uint64_t>(part.substr(1)) : std::nullopt;
+    if (!index) return std::nullopt;
+    indices.push_back(*index);
+  }
+  return indices;
 }
 
 }  // namespace
@@ -31,6 +37,12 @@ uint32_t ResolveTableColumn(const MemberTable& table, std::string_view name) {
   if (const std::optional<size_t> index = NameIndex(table.column_names()).FindName(name)) return *index;
   RefuseName(EscapeUnprintable(fmt::format("the table has no column '{}'; its columns are {}", name,
                                            fmt::join(table.column_names(), ", "))));
+}
+
+uint32_t ResolveKeyColumn(const MemberTable& table, std::string_view name) {
+  const uint32_t column_index = ResolveTableColumn(table, name);
+  CheckKeyColumn(table, column_index, {0, table.row_count()});
+  return column_index;
 }
 
 void CheckNumericColumn(const MemberTable& table, size_t column_index) {
@@ -127,11 +139,17 @@ StudyOperand NameResolver::ResolveOperand(const std::string& name) const {
   const bool is_element = output.has_declared_shape
                               ? index_count == output.shape.size() + (output.has_variable_length ? 1 : 0)
                               : index_count > 0;
-  if (!is_element || (index_count > 0 && !IsIndexList(name.substr(bracket)))) {
+  const std::optional<std::vector<uint64_t>> indices = ParseIndexList(std::string_view(name).substr(bracket));
+  if (!is_element || !indices) {
     RefuseName(
         fmt::format("{} is not one number; declare the field with shape=scalar, or give an index for "
                     "each dimension, as in {}[0]",
                     name, name.substr(0, bracket)));
+  }
+  for (size_t index = 0; output.has_declared_shape && index < output.shape.size(); ++index) {
+    if (indices->at(indices->size() - output.shape.size() + index) < output.shape[index]) continue;
+    RefuseName(fmt::format("{} is beyond the declared shape; that index is from 0 to {}", name,
+                           output.shape[index] - 1));
   }
   return {.field = id,
           .path = name.substr(name.find('.') + 1),

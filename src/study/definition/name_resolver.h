@@ -36,6 +36,8 @@ class NameResolver {
 
 // Returns the index of a column of `table`.
 uint32_t ResolveTableColumn(const MemberTable& table, std::string_view name);
+// The same for a column that groups or joins rows; see CheckKeyColumn.
+uint32_t ResolveKeyColumn(const MemberTable& table, std::string_view name);
 // Each cell must be a number, or empty.
 void CheckNumericColumn(const MemberTable& table, size_t column_index);
 

@@ -199,8 +199,20 @@ class StageParser {
     }
   }
 
+  void RefuseElementNames(const PlaceholderText& text) const {
+    for (const std::string& name : TextTemplate::ListNames(text.text, text.syntax)) {
+      const size_t bracket = name.find('[');
+      if (bracket == std::string::npos || !IsReferenceName(name.substr(0, bracket))) continue;
+      keys_.RejectKey(text.key, fmt::format("{{{}}} cannot have an index; declare that number as another "
+                                            "output, with shape=scalar",
+                                            name));
+    }
+  }
+
   void FindFieldReferences() {
+    for (const PlaceholderText& text : resource_texts_) RefuseElementNames(text);
     for (const PlaceholderText& text : texts_) {
+      RefuseElementNames(text);
       for (const std::string& name : ListReferenceNames(text)) {
         if (text.key.starts_with("output_"))
           keys_.RejectKey(text.key, fmt::format("the path of an output cannot have the field {{{}}}", name));
@@ -234,13 +246,13 @@ class StageParser {
     if (stage_.row_count() > UINT32_MAX) keys_.RejectKey("table", "it has more than 4294967295 rows");
     if (keys_.Contains("group_by"))
       stage_.group_column =
-          keys_.GetParsed("group_by", 0U, std::bind_front(&NameResolver::ResolveColumn, names_));
+          keys_.GetParsed("group_by", 0U, std::bind_front(ResolveKeyColumn, std::cref(stage_.rows)));
   }
 
   void ReadJoins() {
     for (const auto& [stage_name, column_name] : keys_.GetStringsByKey("join")) {
       keys_.AttributeErrors("join", [&] {
-        names_.ResolveColumn(column_name);
+        ResolveKeyColumn(stage_.rows, column_name);
         stage_.join_columns[names_.ResolveStage(stage_name)] = column_name;
       });
     }
@@ -335,7 +347,7 @@ class StageParser {
     if (selection.by.empty()) keys.RejectKey("by", R"(expected columns or fields, such as ["runoff.peak"])");
     if (keys.Contains("group_by"))
       selection.group_column =
-          keys.GetParsed("group_by", 0U, std::bind_front(&NameResolver::ResolveColumn, names_));
+          keys.GetParsed("group_by", 0U, std::bind_front(ResolveKeyColumn, std::cref(stage_.rows)));
   }
 
   void ListFields() {
