@@ -65,6 +65,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
       .add_option("--unit-timeout", arguments->unit_timeout, "End an attempt after this time, as a failure")
       ->type_name("DURATION");
   AddRevisionOptions(command, options.accepts_changes, options.recomputes);
+  if (!is_trial) AddAdoptOption(command, options.adopts_run);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
   auto apply_table_options = AddTableOptions(command);
@@ -116,14 +117,11 @@ int UpdateSummaryFiles(const Path& output_directory, int exit_status) {
 CommandAction DefineRun(CLI::App& command) {
   auto get_options = AddJobOptions(command, false);
   command.get_option("--output")->required();
-  const auto adopts_run = std::make_shared<bool>(false);
-  AddAdoptOption(command, *adopts_run);
   // metacomm.map has stored a table with this many rows.
   const auto appended_row_count = std::make_shared<uint64_t>();
   command.add_option("--appended-row-count", *appended_row_count)->group("");
-  return [adopts_run, appended_row_count, get_options = std::move(get_options)] {
+  return [appended_row_count, get_options = std::move(get_options)] {
     RunOptions options = get_options();
-    options.adopts_run = *adopts_run;
     if (*appended_row_count > 0)
       AppendRows(options, kFirstCallFile, *appended_row_count, [](const LaunchPlan&) {});
     if (options.join_live_run) options.join_live_run(options);

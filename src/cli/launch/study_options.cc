@@ -26,6 +26,7 @@
 #include "table/member/table_rank.h"
 #include "table/member/table_resume.h"
 #include "wire/directory_layout.h"
+#include "launcher/ownership/copy_confirmation.h"
 
 namespace metacomm {
 namespace {
@@ -140,7 +141,8 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
   options.program = MakeStudyProgram(*study);
   DeployToSites(options.config, options.program);
   options.prepare = [study, resume = StudyResumeOptions{may_append, options.accepts_changes,
-                                                        file_options.site_names}](const Path& directory) {
+                                                        file_options.site_names}, adopts_run = options.adopts_run](const Path& directory) mutable {
+ resume.replaces_log = adopts_run && IsRestoredBackup(directory);
     RefuseForeignSummaries(*study, directory);
     InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
     StoreInputFiles(MergeStageFiles(*study), directory);

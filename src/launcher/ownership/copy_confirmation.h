@@ -17,4 +17,7 @@ bool IsRunLiveElsewhere(const Path& holder_directory);
 // is false if the job runs without this host, or if it was not stopped here and no other holder answers.
 bool HasAllRecords(const Path& holder_directory);
 
+// Whether a replica has a later launch than the log in `output_directory`, which --adopt then replaces.
+bool IsRestoredBackup(const Path& output_directory);
+
 }  // namespace metacomm

@@ -83,9 +83,17 @@ void LogAdopter::CheckLineage(const LogLineage& latest) const {
   const auto is_queued = [&](SteeringCommand::Kind kind) {
     return std::ranges::count(queue, kind, &SteeringCommand::kind) != 0;
   };
-  if (is_queued(SteeringCommand::Kind::kLaunch) && !is_queued(SteeringCommand::Kind::kAdopt) &&
-      initial_lineage_.ConflictsWith(latest, queue, options_.launch_table))
-    ThrowLineageConflict(GetParentDirectory(store_.directory().path()), initial_lineage_, latest);
+  if (!is_queued(SteeringCommand::Kind::kLaunch) ||
+      !initial_lineage_.ConflictsWith(latest, queue, options_.launch_table))
+    return;
+  // A launch that the adopted log would refuse must not cost the backup.
+  const auto accepts_changes = [](const SteeringCommand& command) {
+    return command.kind == SteeringCommand::Kind::kLaunch && command.value != 0;
+  };
+  if (is_queued(SteeringCommand::Kind::kAdopt) &&
+      (options_.launch_table.Continues(latest.table) || std::ranges::any_of(queue, accepts_changes)))
+    return;
+  ThrowLineageConflict(GetParentDirectory(store_.directory().path()), initial_lineage_, latest);
 }
 
 // Takes one step towards the latest log. Returns true if this disk has it.

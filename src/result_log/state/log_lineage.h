@@ -20,6 +20,10 @@ struct LaunchTable {
   std::string attributes;
   // Optional. Whether it has the definition that `stored_attributes` describe, and begins with their rows.
   std::function<bool(const std::string& stored_attributes)> extends;
+
+  bool Continues(const TableVersion& table) const {
+    return attributes == table.attributes || (extends && extends(table.attributes));
+  }
 };
 
 struct LogLineage {

@@ -10,6 +10,7 @@ struct StudyResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;
   std::vector<std::string> site_names;
+  bool replaces_log = false;  // The master adopts another log, and compares the study with that.
 };
 
 // Stores `study` for the master, and destroys nothing. `fingerprint` is that of its master. Throws

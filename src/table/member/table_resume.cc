@@ -345,7 +345,9 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   ResultChecks added_checks;
   if (previous != nullptr)
     added_checks = GetResultChecks(job.definition).Subtract(GetResultChecks(previous->definition));
-  if (state) {
+  if (options.replaces_log) {
+    update.has_added_checks = !added_checks.empty();
+  } else if (state) {
     std::map<std::string, std::string> code_paths;
     if (previous != nullptr && state->observation_position == 0) code_paths = ListInstalledCode(*previous);
     upgrade::UpdateInstalledCode(output_directory, code_paths, DigestInstalledFile);

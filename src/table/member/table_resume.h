@@ -48,6 +48,7 @@ struct TableResumeOptions {
   bool accepts_changes = false;
   bool recomputes = false;
   std::function<CheckOutcome(const ResultChecks& checks)> check_saved_results;
+  bool replaces_log = false;  // The master adopts another log, and compares `job` with that.
 };
 
 // Stores `job` and a TableUpdate for the master, and destroys nothing. Throws kInvalidArgument if the log in
