@@ -20,9 +20,10 @@ void CheckKeyColumn(const MemberTable& table, size_t column_index, const RangeSe
     const std::string_view cell = table.GetCell(row, column_index);
     if (!cells.insert(cell).second) return;
     if (cell.empty() || (!is_text && cell.starts_with('#') && IsMissingValueMarker(cell))) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  fmt::format("row {} has {} in the column {}; give each row its value, also below a merged cell",
-                              row, cell.empty() ? "an empty cell" : QuoteText(cell), name));
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("row {} has {} in the column {}; give each row its value, also below a merged cell",
+                      row, cell.empty() ? "an empty cell" : QuoteText(cell), name));
     }
     // An identifier such as 07152000 is no number.
     if (is_text || ClassifyCell(cell) == CellKind::kText) return;
@@ -34,7 +35,8 @@ void CheckKeyColumn(const MemberTable& table, size_t column_index, const RangeSe
                 fmt::format("rows {0} and {1} have {2} and {3} in the column {4}; write one number alike, or "
                             "declare text_column = [\"{4}\"] if they differ. If the file has them alike, a "
                             "fixed-width field has changed the appended one: add --recompute",
-                            first_row, row, QuoteText(table.GetCell(first_row, column_index)), QuoteText(cell), name));
+                            first_row, row, QuoteText(table.GetCell(first_row, column_index)),
+                            QuoteText(cell), name));
   });
 }
 

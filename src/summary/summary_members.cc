@@ -6,8 +6,8 @@
 #include <cmath>
 #include <unordered_map>
 
-#include "table/input/text.h"
 #include "export/key_column.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {
@@ -41,10 +41,11 @@ std::vector<std::vector<uint64_t>> ListGroups(const MemberTable& table, size_t c
 }
 
 [[noreturn]] void RefuseSkippedRow(const SummaryDefinition& definition, uint64_t row_index) {
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("cannot summarize the skipped row {}{}. If that means no flood, give --missing-as 0 "
-                          "(missing_as=0 in Python or a study file). To leave it out, give --missing-as omit",
-                          row_index, definition.group_column.empty() ? "" : ", whose group has no result"));
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("cannot summarize the skipped row {}{}. If that means no flood, give --missing-as 0 "
+                  "(missing_as=0 in Python or a study file). To leave it out, give --missing-as omit",
+                  row_index, definition.group_column.empty() ? "" : ", whose group has no result"));
 }
 
 }  // namespace

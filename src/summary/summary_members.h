@@ -17,7 +17,8 @@ struct SummaryUnits {
 // or groups of only such units, if missing_as is a number.
 class SummaryMembers {
  public:
-  // `table` may be null. Throws kInvalidArgument for an unknown or invalid column, and for such a member without missing_as.
+  // `table` may be null. Throws kInvalidArgument for an unknown or invalid column, and for such a member
+  // without missing_as.
   SummaryMembers(const SummaryDefinition& definition, const MemberTable* table, const SummaryUnits& units);
 
   uint64_t size() const { return size_; }

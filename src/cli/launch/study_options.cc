@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "cli/launch/table_options.h"
+#include "launcher/ownership/copy_confirmation.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/row_append.h"
@@ -26,7 +27,6 @@
 #include "table/member/table_rank.h"
 #include "table/member/table_resume.h"
 #include "wire/directory_layout.h"
-#include "launcher/ownership/copy_confirmation.h"
 
 namespace metacomm {
 namespace {
@@ -140,14 +140,15 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
 
   options.program = MakeStudyProgram(*study);
   DeployToSites(options.config, options.program);
-  options.prepare = [study, resume = StudyResumeOptions{may_append, options.accepts_changes,
-                                                        file_options.site_names}, adopts_run = options.adopts_run](const Path& directory) mutable {
- resume.replaces_log = adopts_run && IsRestoredBackup(directory);
-    RefuseForeignSummaries(*study, directory);
-    InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
-    StoreInputFiles(MergeStageFiles(*study), directory);
-    StoreRankProgram(MakeStudyProgram(*study), directory);
-  };
+  options.prepare =
+      [study, resume = StudyResumeOptions{may_append, options.accepts_changes, file_options.site_names},
+       adopts_run = options.adopts_run](const Path& directory) mutable {
+        resume.replaces_log = adopts_run && IsRestoredBackup(directory);
+        RefuseForeignSummaries(*study, directory);
+        InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
+        StoreInputFiles(MergeStageFiles(*study), directory);
+        StoreRankProgram(MakeStudyProgram(*study), directory);
+      };
   options.match_live_program = [study](const Path& directory) {
     const std::optional<StudyDefinition> stored = LoadStudy(directory);
     return stored ? MatchRunningStudy(*study, *stored) : MakeStudyProgram(*study);

@@ -5,6 +5,7 @@
 
 #include "base/system/executable.h"
 #include "cli/launch/saved_result_check.h"
+#include "launcher/ownership/copy_confirmation.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/row_append.h"
 #include "launcher/supervisor/supervisor.h"
@@ -19,7 +20,6 @@
 #include "table/member/table_resume.h"
 #include "table/output/output_declaration.h"
 #include "wire/directory_layout.h"
-#include "launcher/ownership/copy_confirmation.h"
 
 namespace metacomm {
 namespace {
@@ -146,11 +146,13 @@ void ConfigureTableRun(const TableArguments& arguments, bool may_append, RunOpti
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = MakeRankProgram(*job, checkpoint);
   options.prepare = [job, checkpoint, may_append, accepts_changes = options.accepts_changes,
-                     recomputes = options.recomputes, adopts_run = options.adopts_run](const Path& directory) {
-    InstallTableJob(*job, directory,
-                    {may_append, accepts_changes, recomputes,
-                     std::bind_front(CheckSavedResults, std::cref(job->definition), directory.string(),
-                                     !accepts_changes), adopts_run && IsRestoredBackup(directory)});
+                     recomputes = options.recomputes,
+                     adopts_run = options.adopts_run](const Path& directory) {
+    InstallTableJob(
+        *job, directory,
+        {may_append, accepts_changes, recomputes,
+         std::bind_front(CheckSavedResults, std::cref(job->definition), directory.string(), !accepts_changes),
+         adopts_run && IsRestoredBackup(directory)});
     StoreInputFiles(job->definition, directory);
     StoreRankProgram(MakeRankProgram(*job, checkpoint), directory);
   };

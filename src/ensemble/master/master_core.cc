@@ -168,7 +168,7 @@ std::optional<JobState> MasterCore::CheckEnd() {
     final_position_ = log_->state().end_position;
     log_->PrepareSnapshot();
   }
-  if (committed_position_ < *final_position_ || !log_->IsWrittenBack()) return std::nullopt;
+  if (committed_position_ < *final_position_ || !log_->IsWrittenBack(*final_position_)) return std::nullopt;
   if (!log_->state().steering.pending_retries.empty())
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
   if (!log_->ScrubRecords(*final_position_)) return std::nullopt;

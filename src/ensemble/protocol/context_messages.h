@@ -25,7 +25,7 @@ struct ContextTask {
   bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
   bool is_probe = false;      // It only asks for the ContextActivity.
   SharedBytes tail;           // The packed input.
-  uint64_t launch_epoch = 0;  // As in LogState.
+  uint64_t launch_epoch = 0;  // As in SiteDirective.
   std::optional<ResourceNeeds> needs;  // As in Assignment.
   METACOMM_FIELDS(launch_epoch, id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe, needs)
 };

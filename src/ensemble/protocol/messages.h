@@ -396,7 +396,7 @@ struct SiteDirective {
   DurationDirective durations;
   DurationClasses changed_durations;
   RangeSet unsaved_units;     // Those of finished_units that are withdrawn or have failed.
-  uint64_t launch_epoch = 0;  // As in LogState.
+  uint64_t launch_epoch = 0;  // From MakeFenceLaunch.
   UnitClasses changed_classes;
   bool has_classes = false;      // Any unit of the job has had one.
   uint64_t startable_count = 0;  // By more workers of the site.

@@ -45,7 +45,8 @@ bool HasLiveHolder(const HolderAnswer& answer, uint64_t run_id) {
                              [&](const HeldRun& run) { return run.stored.run.id == run_id && run.is_live; });
 }
 
-bool ShowsBackup(const HolderAnswer& answer, uint64_t run_id, const LogDirectory& log, const LogLineage& lineage) {
+bool ShowsBackup(const HolderAnswer& answer, uint64_t run_id, const LogDirectory& log,
+                 const LogLineage& lineage) {
   return std::ranges::any_of(answer.runs, [&](const HeldRun& run) {
     return run.stored.run.id == run_id && lineage.IsBackupOf(run.lineage, log.ListCommands());
   });
@@ -57,7 +58,8 @@ bool IsRestoredBackup(const Path& output_directory) {
   const LogDirectory log = GetLogDirectory(output_directory);
   const LogLineage lineage = ReadLogLineage(log);
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
-  if (!run_file || !lineage.has_results || !std::filesystem::exists(output_directory / kTakeoverFile)) return false;
+  if (!run_file || !lineage.has_results || !std::filesystem::exists(output_directory / kTakeoverFile))
+    return false;
   const HolderAnswer answer = AskOtherHolders(output_directory, kOriginHolder, {.job_id = run_file->job_id});
   return ShowsBackup(answer, run_file->run.id, log, lineage);
 }
@@ -106,7 +108,8 @@ CopyConfirmation ConfirmCopy(const Path& holder_directory) {
   // This holder is no witness of itself, but its successor may have its index.
   std::erase_if(answer.outlines,
                 [&](const HeldOutline& held) { return held.index == index && !outdates_copy(held); });
-  const bool is_backup = index == kOriginHolder && ShowsBackup(answer, query.run_id, log, GetLogLineage(view.state()));
+  const bool is_backup =
+      index == kOriginHolder && ShowsBackup(answer, query.run_id, log, GetLogLineage(view.state()));
   if (answer.outlines.empty() || is_backup) return CopyConfirmation::kNoAnswer;
   return std::ranges::any_of(answer.outlines, outdates_copy) ? CopyConfirmation::kOutdated
                                                              : CopyConfirmation::kConfirmed;

@@ -165,9 +165,9 @@ HolderSet LogReplicator::GetHolderSet() const {
   return is_recovered_ ? store_.state().holder_set : adopter_.GetLatestHolderSet();
 }
 
-bool LogReplicator::IsCurrentOrSilent(HolderIndex index) const {
+bool LogReplicator::IsCurrentOrSilent(HolderIndex index, uint64_t position) const {
   return index == followers_.own_index() || streamer_.IsLost(index) || voters_.IsRedundant(index) ||
-         streamer_.GetAcknowledgedPosition(index) >= store_.commit_point().position;
+         streamer_.GetAcknowledgedPosition(index) >= std::min(position, store_.commit_point().position);
 }
 
 FollowingSiteProgress LogReplicator::GetFollowingSiteProgress() const {

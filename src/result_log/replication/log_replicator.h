@@ -48,8 +48,9 @@ class LogReplicator {
     return options_.sites.HasFollowingSite() && !followers_.HasOtherSitePromised();
   }
   bool IsFollowerDiskFull(HolderIndex index) const { return followers_.IsDiskFull(index); }
-  // Whether the holder is this one, is silent, stores nothing, or has every committed record.
-  bool IsCurrentOrSilent(HolderIndex index) const;
+  // Whether the holder is this one, is silent, stores nothing, or has every committed record before
+  // `position`.
+  bool IsCurrentOrSilent(HolderIndex index, uint64_t position) const;
   FollowingSiteProgress GetFollowingSiteProgress() const;
 
  private:

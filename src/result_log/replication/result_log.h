@@ -148,8 +148,11 @@ class ResultLog {
   // The log appends the commands of every holder's queue by itself; see state().steering.
   bool IsCancelRequested() const { return replicator_.IsCancelRequested(); }
   bool IsDiskFull() const { return store_.is_disk_full(); }
-  // Whether the output directory that the user named has every committed record, or its host is away.
-  bool IsWrittenBack() const { return replicator_.IsCurrentOrSilent(kOriginHolder); }
+  // Whether the output directory that the user named has every committed record before `position`, or its
+  // host is away. A slow disk never has the latest heartbeat.
+  bool IsWrittenBack(uint64_t position = UINT64_MAX) const {
+    return replicator_.IsCurrentOrSilent(kOriginHolder, position);
+  }
   FollowingSiteProgress GetFollowingSiteProgress() const { return replicator_.GetFollowingSiteProgress(); }
 
  private:

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "export/key_column.h"
 #include "table/input/text.h"
 #include "table/output/output_declaration.h"
-#include "export/key_column.h"
 
 namespace metacomm {
 namespace {

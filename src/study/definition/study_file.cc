@@ -114,7 +114,8 @@ StudySummary ParseSummary(const ConfigTable& keys, const StudyDefinition& study,
   }
   const auto resolve_column = std::bind_front(ResolveTableColumn, std::cref(stage.job.members));
   if (keys.Contains("maximum_by"))
-    summary.maximum_by_column = keys.GetParsed("maximum_by", 0U, std::bind_front(ResolveKeyColumn, std::cref(stage.job.members)));
+    summary.maximum_by_column =
+        keys.GetParsed("maximum_by", 0U, std::bind_front(ResolveKeyColumn, std::cref(stage.job.members)));
   if (keys.Contains("weight")) {
     summary.weight_column = keys.GetParsed("weight", 0U, resolve_column);
     keys.AttributeErrors("weight", [&] { CheckWeights(stage.job.members, summary); });

@@ -5,6 +5,7 @@
 #include "ensemble/context/environment.h"
 #include "ensemble/context/logged_sample.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/observer/fence_status.h"
 #include "store/stored_field.h"
 
 namespace metacomm {
@@ -140,7 +141,7 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   session.index = kAdmissionSessionIndex;
   if (task.id != 0) task_units_.Insert(task.unit_id);
   ContextTask sent_task = task;
-  sent_task.launch_epoch = log_.state().launch_epoch;
+  sent_task.launch_epoch = MakeFenceLaunch(log_.state().takeover_count, log_.state().launch_epoch);
   const ClassRegistry& classes = node_.scheduler().classes();
   // Only saved units may have a class.
   ResourceNeeds needs = classes.GetClass(task.unit_id).needs;
