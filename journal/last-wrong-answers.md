@@ -43,4 +43,4 @@ unless it plans a further round, whose inputs log it.
 
 ## Open
 
-Each has a case in `bugs/`: `stage_of_sites_that_never_run_together_is_not_compared`, `resume_with_side_effects_accepts_other_thread_count` and `text_of_link_is_no_input`.
+`text_of_link_is_no_input` has a case in `bugs/`. [unchecked-results.md](unchecked-results.md) closes the two cases of unchecked sites.

@@ -23,8 +23,8 @@ packages are not scanned.
 ## Decisions
 
 - **The agent's variables are recorded, not the worker's.** A wrapper that exports `WORK=/tmp/$$` names its own variable,
-  and would be refused at its second start. So wrappers and `live_variables` can still make many contexts, and the limit
-  of 64 stays.
+  and would be refused at its second start. So wrappers and `live_variables` can still make many contexts, and each
+  is checked.
 - **The master decides, and the worker restarts.** An agent does not know the revision. Only the workers that start before
   the first verdict of a launch restart, and only if a variable differs.
 - **A record without results does not bind.** Otherwise the commonest correction, a forgotten `module load`, would be

@@ -1,22 +1,21 @@
 # Resume with side effects accepts other thread count
 
-Class: wrong answer. Found by: developer, members.
+Class: wrong answer. Found by: work on the code.
 Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_other_thread_count.sh`.
 
 ## Symptom
 
-A resume with another `OMP_NUM_THREADS` ends with status 0, and its summary names the site as not checked. So it is with `live_variables`.
+Members write files outside their scratch directories, and their results depend on the thread count, which a resume
+changes.
 
 ## Cause
 
-These variables always have their current values. A saved unit with side effects is never repeated, and no worker of the earlier context is left as a peer.
+No saved unit can be repeated and no peer is left, so the context became `kUnchecked`, with status 0.
 
 ## Fix
 
-Open. A refusal would stop each resume in an allocation of another size, although few results depend on the thread count.
-
-To avoid it: keep the values, or add `--recompute`.
+Such a resume is refused with its first batch, unless it differs only in `live_variables`.
 
 ## Cost
 
-None.
+A resume in an allocation of another size needs `--accept-changes` if units have side effects.

@@ -23,8 +23,6 @@ std::optional<std::string> AppendRedirection::FindSubstitute(const std::string& 
     if (file.type != FileState::Type::kRegular || file.size == 0 || rules_.HasWritten(file.path) ||
         ((flags & O_APPEND) == 0 && !files_.HasJournalEntry(file.path, directories_.has_other_sites)))
       return std::nullopt;
-    if (files_.HasJournalEntry(file.path + kSharedLogSuffix, directories_.has_other_sites))
-      return std::nullopt;
     std::string temporary_path = directories_.temporary + "metacomm-append-XXXXXX";
     const FileDescriptor temporary_file(mkostemp(temporary_path.data(), O_CLOEXEC));
     if (!temporary_file) return std::nullopt;

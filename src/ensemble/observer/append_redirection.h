@@ -10,10 +10,6 @@
 
 namespace metacomm {
 
-// The path journal has a file's path with this suffix once two units have appended to it. Such a log belongs
-// to no member, and records each execution.
-constexpr const char* kSharedLogSuffix = " (shared log)";
-
 class AppendRedirection {
  public:
   // The references must outlive this object.

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "ensemble/observer/append_redirection.h"
 
 namespace metacomm {
 namespace {
@@ -482,7 +481,6 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
   output.has_earlier_unit |= mark && mark->revision != 0 && mark->unit_id != *unit_id_;
-  if (mode == WriteMode::kAppend && output.has_earlier_unit) RecordOwnPath(file.path + kSharedLogSuffix);
   if (replaces_contents || (mark && mark->is_own_output)) RecordEarlierVersion(file, mark);
   if (replaces_contents) {
     open_outputs_[file.path] = thread_id_;

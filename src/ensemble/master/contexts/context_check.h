@@ -64,7 +64,7 @@ class ContextCheck {
     bool is_reversed = false;  // A peer reproduces a result that the context's site has saved.
     bool has_peer_failed = false;
     std::optional<TimePoint> retry_time;  // Once it has no further unit: of the next series.
-    bool is_last = false;                 // It has ended when nothing else was left to compute.
+    bool is_last = false;                 // It has run when nothing else was left to compute.
 
     bool HasTriedEnoughUnits() const { return failed_units.size() >= 3; }
   };

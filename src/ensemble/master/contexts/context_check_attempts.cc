@@ -170,6 +170,7 @@ void ContextCheck::EndAttempt() {
   attempt_->task.Cancel();
   attempt_.reset();
   comparison.unit.reset();
+  comparison.series.is_last |= registry_.progress().has_round_ended;
   if (comparison.uses_held_unit) held_units_.ReleaseUnit(id_);
 }
 

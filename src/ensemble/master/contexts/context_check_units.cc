@@ -116,15 +116,16 @@ bool ContextCheck::CanReverse(const CheckScope& scope) {
 void ContextCheck::RenewSeries(const CheckScope& scope) {
   Series& series = GetComparison(scope).series;
   const ContextRegistry::Progress& progress = registry_.progress();
-  if (!series.retry_time) return;
-  const bool is_due = progress.now >= *series.retry_time && !progress.has_round_ended;
+  // The attempt of another scope may have followed its last failure.
+  if (!series.retry_time && (series.failed_units.empty() || !progress.has_round_ended)) return;
+  const bool is_due = !progress.has_round_ended && progress.now >= series.retry_time;
   if (!is_due && (series.is_last || !(progress.has_round_ended || held_units_.is_idle()))) return;
   // No unit would show whether the failure has ended.
   if (scope.NeedsUnsavedUnit() && !HoldsUnitOf(scope)) {
     series.is_last &= !is_due;
     return;
   }
-  series = {};
+  series = {.is_last = !is_due};
   registry_.ForgetMissedTasks();
 }
 
@@ -140,7 +141,7 @@ std::string ContextCheck::BeginAttempt(const CheckScope& scope) {
   };
   // The context may have an outage.
   if (has_failed() && !comparison.has_other_inputs && CanReverse(scope)) {
-    series = {.is_reversed = true};
+    series = {.is_reversed = true, .is_last = series.is_last};
     obstacle = SelectUnit(scope);
   }
   if (!has_failed()) return obstacle;
@@ -148,7 +149,7 @@ std::string ContextCheck::BeginAttempt(const CheckScope& scope) {
     comparison.retry_interval = std::max(kFirstRetryInterval, 2 * comparison.retry_interval);
     series.retry_time = registry_.progress().now + comparison.retry_interval;
   }
-  series.is_last |= registry_.progress().has_round_ended || held_units_.is_idle();
+  series.is_last |= registry_.progress().has_round_ended;
   if (series.is_last && HoldsUnitOf(scope)) held_units_.ReleaseUnit(id_);
   comparison.is_reported |= series.HasTriedEnoughUnits() || !comparison.uses_held_unit;
   return series.is_silent ? obstacle : scope.DescribeUnit(series.failed_units.front()) + " " + series.failure;

@@ -696,9 +696,9 @@ TEST_P(SeededContextCheckerTest, DifferingSiteIsAlwaysRefusedAndAnEqualOneNever)
                : std::optional(ComputeSample(task.unit_id, is_biased && task.context_id == away_id))});
   }
   // A site that has saved only dry units has saved no wrong one.
-  if (!is_biased || !biased_units_.Subtract(dry_units_).empty())
-    ASSERT_EQ(has_failed() || !Assess().disputed_units.empty(), is_biased)
-        << testing::PrintToString(Assess().context_warnings);
+  if (is_biased && biased_units_.Subtract(dry_units_).empty()) return;
+  EXPECT_EQ(has_failed() || !Assess().disputed_units.empty(), is_biased)
+      << testing::PrintToString(Assess().context_warnings);
 }
 
 }  // namespace

@@ -11,7 +11,10 @@ write_two_site_model 'exec 3> "$2/$1.txt"; echo >> "$3/$1"
 case $(wc -l < "$3/$1") in [$4]) exit 1; esac
 echo $((10 * $1)) >&3; printf $((10 * $1))'
 echo 'command_prefix = ["env", "BASIN=upper"]' >> sites.toml
-run_two_site_job -- sh model.sh '{x}' "$PWD/peaks" "/proc/$$/cwd/counts" "$(is_control && echo 0 || echo 2-9)"
+command=(-- sh model.sh '{x}' "$PWD/peaks" "/proc/$$/cwd/counts" "$(is_control && echo 0 || echo 2-9)")
+run_two_site_job "${command[@]}"
+# A check succeeds only if the other site computes a member's last run.
+waive_impossible_check --config sites.toml --table table.csv "${command[@]}"
 require_success "the run"
 empty_count=$(find peaks -empty | wc -l)
 ((empty_count == 0)) && report_pass "all $(count_saved_rows out) saved members have complete files"
