@@ -38,6 +38,7 @@ CommandAction DefineReleaseAllocation(CLI::App& command) {
     CommandLine release_command;
     int system = 0;
     JobNames names;
+    std::vector<std::string> pilot_job_ids;
   };
   const auto arguments = std::make_shared<Arguments>();
   command.group("");
@@ -46,9 +47,10 @@ CommandAction DefineReleaseAllocation(CLI::App& command) {
   command.add_option("--system", arguments->system);
   command.add_option("--prefix", arguments->names.prefix);
   command.add_option("--agent-id", arguments->names.agent_id);
+  command.add_option("--pilot-job-id", arguments->pilot_job_ids);
   return [arguments] {
     const auto system = static_cast<BatchSystemKind>(arguments->system);
-    UsesPilotJobs(system) ? RunPilotRelease(system, arguments->names)
+    UsesPilotJobs(system) ? RunPilotRelease(system, arguments->names, arguments->pilot_job_ids)
                           : RunAllocationRelease(arguments->release_command, arguments->job_id);
     return 0;
   };

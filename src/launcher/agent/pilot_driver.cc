@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "ensemble/context/environment.h"
 #include "launcher/agent/allocation_task.h"
@@ -66,7 +68,7 @@ class PilotDriver : public AllocationDriver {
         callbacks_(std::move(callbacks)),
         names_{plans_.front().share.job_name, GetUnixMicroseconds()},
         files_(loop, agent.directory, agent.plan, config_, names_),
-        tracker_(names_, !system_.MakeReasonQuery("1").empty(), MakeTrackerCallbacks()),
+        tracker_(names_, !system_.MakeReasonQuery("1").empty(), system_.GetListLag(), MakeTrackerCallbacks()),
         command_(loop) {
     loop_.StartPeriodicTimer(50ms, [this] { StartNextCommand(); });
   }
@@ -74,11 +76,11 @@ class PilotDriver : public AllocationDriver {
   ~PilotDriver() override {
     bool is_released = false;
     try {
-      is_released = CancelPilotJobs(config_.system, names_, kFinalCancelTimeout);
+      is_released = CancelPilotJobs(config_.system, names_, tracker_.ListJobIds(), kFinalCancelTimeout);
     } catch (const Error& error) {
       LogMessage(error.what());
     }
-    if (!is_released || tracker_.HasUnclearSubmission()) StartPilotRelease(config_.system, names_);
+    if (!is_released || tracker_.HasUnclearSubmission()) StartPilotRelease(config_.system, names_, tracker_.ListJobIds());
   }
 
   bool IsReady(size_t /*share_index*/) const override { return files_.IsReady(); }
@@ -136,6 +138,7 @@ class PilotDriver : public AllocationDriver {
     Directive directive;
     std::optional<TimePoint> start_time;
     std::map<uint32_t, uint64_t> connection_keys;  // By task.
+    std::map<std::string, uint64_t> gpu_masks;  // By host: see SelectUnnamedGpus.
   };
   struct Peer {
     std::unique_ptr<Connection> connection;
@@ -162,7 +165,8 @@ class PilotDriver : public AllocationDriver {
                 [this](RequestId id) {
                   callbacks_.write_log(share_indexes_.extract(id).mapped(), files_.ReadOutput(id));
                   files_.RemoveJobFiles(id);
-                }};
+                },
+            .has_output = [this](RequestId id) { return !files_.ReadOutput(id).empty(); }};
   }
 
   void StartListening() {
@@ -202,7 +206,7 @@ class PilotDriver : public AllocationDriver {
                                   GetMonotonicTime());
       });
     } else if (command->kind == kList) {
-      start({system_.MakeListCommand()}, [this](const BackgroundCommand::Result& result) {
+      start({system_.MakeListCommand(command->job_ids)}, [this](const BackgroundCommand::Result& result) {
         const auto jobs = system_.ParseJobList(result.exit.IsSuccess(), result.output, result.errors);
         if (jobs) return tracker_.HandleList(*jobs, GetMonotonicTime());
         tracker_.HandleListFailure(DescribeCommandFailure(result),
@@ -238,8 +242,10 @@ class PilotDriver : public AllocationDriver {
   void HandleMessage(uint64_t key, const PilotMessage& message) {
     if (message.type == AgentMessageType::kHello)
       return GrantWorkers(key, Deserialize<PilotHello>(message.body));
-    if (const RequestId id = peers_.at(key).request_id; requests_.contains(id))
+    if (const RequestId id = peers_.at(key).request_id; requests_.contains(id)) {
+      tracker_.HandlePilotMessage(id, GetMonotonicTime());
       callbacks_.on_message(id, message.type, message.body);
+    }
     if (message.type == AgentMessageType::kTaskReport && Deserialize<TaskReport>(message.body).is_stopped)
       SendPilotMessage(*peers_.at(key).connection, kPilotExitMessage, {});
   }
@@ -256,13 +262,13 @@ class PilotDriver : public AllocationDriver {
     request.connection_keys[hello.task.index] = key;
     const TimePoint now = GetMonotonicTime();
     if (!request.start_time) request.start_time = now;
-    tracker_.HandleStart(id, now);
+    tracker_.HandlePilotMessage(id, now);
     SendPilotMessage(*peer.connection, AgentMessageType::kStart,
                      Serialize(MakeGrant(request, hello, now - *request.start_time)));
     SendDirective(id, request.directive);
   }
 
-  PilotGrant MakeGrant(const Request& request, const PilotHello& hello, Duration age) {
+  PilotGrant MakeGrant(Request& request, const PilotHello& hello, Duration age) {
     const AllocationPlan& plan = plans_[request.submission.share_index];
     const PilotTask& task = hello.task;
     const ProcessRange workers = SelectTaskWorkers(plan, task);
@@ -293,11 +299,25 @@ class PilotDriver : public AllocationDriver {
     set_limit("CORES", task.slots_are_cores ? task.slot_count : scale_to_task(core_count));
     const uint64_t requested_memory_size = scale_to_task(request.submission.resources.memory_size);
     set_limit("MEMORY", requested_memory_size != 0 ? requested_memory_size : task.memory_size);
-    set_limit("GPUS", scale_to_task(request.submission.resources.gpu_count));
+    const uint64_t gpu_count = scale_to_task(request.submission.resources.gpu_count);
+    set_limit("GPUS", gpu_count);
+    set_limit("GPU_MASK", request.gpu_masks[task.host] = SelectUnnamedGpus(task.host, gpu_count));
+    if (config_.system == BatchSystemKind::kGridEngine)
+      grant.variables["METACOMM_GPU_VARIABLE"] = "SGE_HGR_" + config_.gpu_resource;
     // The node's GPUs are other jobs'.
     if (config_.gpu_count != 0 && request.submission.resources.gpu_count == 0)
       grant.variables["CUDA_VISIBLE_DEVICES"] = "";
     return grant;
+  }
+
+  // For a system that only counts GPUs: the first ones that no other job of this site has on the host.
+  uint64_t SelectUnnamedGpus(const std::string& host, uint64_t count) const {
+    uint64_t used_mask = 0, mask = 0;
+    for (const auto& [id, request] : requests_) {
+      if (const auto entry = request.gpu_masks.find(host); entry != request.gpu_masks.end()) used_mask |= entry->second;
+    }
+    for (uint64_t bit = 1; bit != 0 && std::cmp_less(std::popcount(mask), count); bit <<= 1) mask |= bit & ~used_mask;
+    return mask;
   }
 
   // As under srun, workers have the variables of this agent. Those that only the nodes have keep the values

@@ -41,6 +41,13 @@ void AllocationManager::RecordDemand(const SiteDemand& demand, TimePoint now) {
 AllocationActions AllocationManager::AdvanceTime(TimePoint now,
                                                  const std::function<bool(size_t)>& may_submit) {
   AllocationActions actions;
+  // A node that is large enough may have joined, or come back.
+  if (!sizer_.ExcludesWaitingClass()) {
+    fit_time_ = now;
+  } else if (now - fit_time_ >= shares_.front().plan.config.idle_timeout) {
+    sizer_.ForgetRefusals();
+    fit_time_ = now;
+  }
   for (Share& share : shares_) {
     const bool may_use_nodes_again = !demand_.AreHostsExcluded(share.excluded_nodes);
     if (may_use_nodes_again) share.excluded_nodes.clear();
@@ -65,7 +72,8 @@ std::string AllocationManager::CheckRequest(Share& share, Request& request, Time
   };
   if (request.worker_hosts.empty() || std::ranges::any_of(request.worker_hosts, is_usable))
     request.usable_time = now;
-  if (share.is_retired || demand_.is_draining()) return "is no longer part of the site";
+  // A release signals the workers, and a member or a program's handler would take that for the end of its host.
+  if (share.is_retired || (demand_.is_draining() && !is_busy)) return "is no longer part of the site";
   if (&request != &share.requests.back() && share.requests.back().start_time) return "has a successor";
   if (!request.start_time && sizer_.IsRefused(request.resources))
     return "asks for more memory than a node has";

@@ -119,6 +119,7 @@ class AllocationManager {
 
   DemandTracker demand_;
   RequestSizer sizer_;
+  TimePoint fit_time_;  // When the sizer last excluded no waiting class.
   std::vector<Share> shares_;
   std::map<RequestId, size_t> share_indexes_;
   RequestId latest_id_ = 0;

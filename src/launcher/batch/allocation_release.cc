@@ -48,32 +48,37 @@ void RunAllocationRelease(const CommandLine& release_command, const std::string&
   }
 }
 
-bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, Duration timeout) {
+bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids, Duration timeout) {
   const BatchSystem& commands = GetBatchSystem(system);
   CommandLine list_command = {"sh", "-c", R"(exec "$@" 2>&1)", "sh"};
-  AppendWords(list_command, commands.MakeListCommand());
+  AppendWords(list_command, commands.MakeListCommand(job_ids));
   const CommandResult list = RunCommand(list_command, "", timeout);
   if (list.exit.status == kCommandNotFoundStatus) return true;
   const auto jobs = commands.ParseJobList(list.exit.IsSuccess(), list.output, "");
   if (!jobs) return false;
-  std::vector<std::string> job_ids;
+  std::vector<std::string> listed_ids, unlisted_ids = job_ids;
   for (const ListedJob& job : *jobs) {
-    if (names.IsOwnName(job.name)) job_ids.push_back(job.id);
+    if (names.IsOwnName(job.name)) listed_ids.push_back(job.id);
+    std::erase(unlisted_ids, job.id);
   }
-  return job_ids.empty() || RunCommand(commands.MakeCancelCommand(job_ids), "", timeout).exit.IsSuccess();
+  // This fails for those that have ended.
+  if (!unlisted_ids.empty()) RunCommand(commands.MakeCancelCommand(unlisted_ids), "", timeout);
+  return listed_ids.empty() || RunCommand(commands.MakeCancelCommand(listed_ids), "", timeout).exit.IsSuccess();
 }
 
-void StartPilotRelease(BatchSystemKind system, const JobNames& names) {
-  StartReleaseDaemon({"--system=" + std::to_string(static_cast<int>(system)), "--prefix=" + names.prefix,
-                      "--agent-id=" + std::to_string(names.agent_id)});
+void StartPilotRelease(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids) {
+  CommandLine arguments = {"--system=" + std::to_string(static_cast<int>(system)), "--prefix=" + names.prefix,
+                           "--agent-id=" + std::to_string(names.agent_id)};
+  for (const std::string& job_id : job_ids) arguments.push_back("--pilot-job-id=" + job_id);
+  StartReleaseDaemon(arguments);
 }
 
-void RunPilotRelease(BatchSystemKind system, const JobNames& names) {
+void RunPilotRelease(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids) {
   CloseInheritedDescriptors();
   // The first interval lets a submission that the agent has interrupted take effect.
   for (const TimePoint deadline = GetMonotonicTime() + kReleaseTimeout; GetMonotonicTime() < deadline;) {
     std::this_thread::sleep_for(kRetryInterval);
-    if (CancelPilotJobs(system, names, kBatchCommandTimeout)) return;
+    if (CancelPilotJobs(system, names, job_ids, kBatchCommandTimeout)) return;
   }
 }
 

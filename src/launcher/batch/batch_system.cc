@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <regex>
 
+#include "launcher/ssh/ssh_wrapper.h"
+
 namespace metacomm {
 
 const BatchSystem& GetBatchSystem(BatchSystemKind system) {
@@ -58,6 +60,12 @@ bool HasMatchingOption(const CommandLine& options, const char* pattern) {
 std::string GetVariable(const Variables& variables, const std::string& name) {
   const auto entry = variables.find(name);
   return entry == variables.end() ? "" : entry->second;
+}
+
+std::string RedirectScriptOutput(const PilotJob& job) {
+  const size_t offset = job.script.find('\n') + 1;
+  return job.script.substr(0, offset) + "exec >> " + FormatShellCommand({job.directory + '/' + GetOutputName(job.name)}) +
+         " 2>&1\n" + job.script.substr(offset);
 }
 
 void AddJobHost(std::vector<JobHost>& hosts, JobHost host) {

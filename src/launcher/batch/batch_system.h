@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+constexpr Duration kDefaultListLag = 10s;
+
 struct PilotJob {
   const BatchConfig& config;
   std::string name;  // Unique to this request.
@@ -66,8 +68,10 @@ class BatchSystem {
   virtual BatchCommand MakeSubmitCommand(const PilotJob& job) const = 0;
   // Returns an empty string unless the output of that command has an id.
   virtual std::string ParseJobId(const std::string& output) const = 0;
-  // Lists this user's jobs that have not ended.
-  virtual CommandLine MakeListCommand() const = 0;
+  // Lists this user's jobs that have not ended. Its answer is complete at least for `job_ids`.
+  virtual CommandLine MakeListCommand(const std::vector<std::string>& job_ids) const = 0;
+  // How long a list may lack a new job, or show an earlier state.
+  virtual Duration GetListLag() const { return kDefaultListLag; }
   // Returns nullopt unless the command has given a complete answer. `errors` is its standard error.
   virtual std::optional<std::vector<ListedJob>> ParseJobList(bool is_success, const std::string& output,
                                                              const std::string& errors) const = 0;
@@ -103,6 +107,8 @@ std::vector<std::string> ListLines(std::string_view text);
 std::string MatchLine(std::string_view text, const char* pattern);
 bool HasMatchingOption(const CommandLine& options, const char* pattern);
 std::string GetVariable(const Variables& variables, const std::string& name);
+// For a job whose output path the submit command would refuse. Returns its script, which then opens that file.
+std::string RedirectScriptOutput(const PilotJob& job);
 // Adds slots to the host of that name, or appends the host.
 void AddJobHost(std::vector<JobHost>& hosts, JobHost host);
 inline uint64_t RoundUpToMebibytes(uint64_t size) { return (size + (1 << 20) - 1) >> 20; }

@@ -25,8 +25,9 @@ class GridEngineSystem : public BatchSystem {
     // Without "-w e", an impossible request would wait. Without -notify, SIGKILL would come without warning.
     CommandLine words = {"qsub", "-terse", "-w", "e",       "-notify", "-r", "n",
                          "-b",   "n",      "-S", "/bin/sh", "-j",      "y"};
-    // The colon precedes a path for every host.
-    AppendWords(words, {"-N", job.name, "-o", fmt::format(":{}/{}", job.directory, GetOutputName(job.name))});
+    // The colon precedes a path for every host. A comma separates paths, and a dollar sign begins a variable.
+    const bool is_plain_path = job.directory.find_first_of(",$") == std::string::npos;
+    AppendWords(words, {"-N", job.name, "-o", is_plain_path ? fmt::format(":{}/{}", job.directory, GetOutputName(job.name)) : "/dev/null"});
     const uint32_t slot_count = job.node_count * job.cores_per_node;
     // A range takes as many slots as are free.
     if (slot_count != 1)
@@ -45,12 +46,12 @@ class GridEngineSystem : public BatchSystem {
       add_resource(fmt::format("{}={}", config.gpu_resource, job.resources.gpu_count));
     if (!job.excluded_nodes.empty()) add_resource(fmt::format("h=!({})", fmt::join(job.excluded_nodes, "|")));
     AppendWords(words, config.options);
-    return {words, job.script};
+    return {words, is_plain_path ? job.script : RedirectScriptOutput(job)};
   }
 
   std::string ParseJobId(const std::string& output) const override { return MatchLine(output, R"((\d+))"); }
 
-  CommandLine MakeListCommand() const override {
+  CommandLine MakeListCommand(const std::vector<std::string>& /*job_ids*/) const override {
     return {"sh", "-c", R"sh(exec qstat -xml -s prs -u "$(id -un)")sh"};
   }
 

@@ -61,7 +61,7 @@ class HtCondorSystem : public BatchSystem {
     return MatchLine(output, R"((\d+)\.0 - \d+\.0)");
   }
 
-  CommandLine MakeListCommand() const override {
+  CommandLine MakeListCommand(const std::vector<std::string>& /*job_ids*/) const override {
     return {"condor_q", "-af:t", "ClusterId", "JobBatchName", "JobStatus", "HoldReasonCode", "HoldReason"};
   }
 

@@ -10,8 +10,8 @@ namespace {
 
 // The jobs are listed after half of the time since the latest change, within these bounds.
 constexpr Duration kMinListInterval = 2s, kMaxListInterval = 1min;
-// LSF answers queries from a copy of its state, which lacks the newest jobs for some seconds.
-constexpr Duration kListLag = 10s;
+// A pilot that runs members reports three times within this.
+constexpr Duration kPilotTimeout = 3 * kBusyReportInterval;
 // A submission without a reply may take effect this much later, and is watched for so long.
 constexpr Duration kSubmissionLag = 1min;
 
@@ -34,9 +34,21 @@ void JobTracker::AddRequest(RequestId id) {
   if (!has_ever_answered_) list_time_ = TimePoint::min();
 }
 
-void JobTracker::HandleStart(RequestId id, TimePoint now) {
+void JobTracker::HandlePilotMessage(RequestId id, TimePoint now) {
   Entry& entry = entries_.at(id);
-  if (!std::exchange(entry.has_started, true)) entry.start_time = now;
+  entry.has_started = true;
+  entry.pilot_time = now;
+}
+
+bool JobTracker::IsPilotHeard(const Entry& entry) const {
+  return entry.has_started && !entry.is_removed && list_start_time_ - entry.pilot_time < kPilotTimeout;
+}
+
+bool JobTracker::HasJobEnded(RequestId id, const Entry& entry) const {
+  if (IsPilotHeard(entry)) return false;
+  const Duration age = list_start_time_ - entry.submit_time;
+  return entry.was_listed || age >= list_lag_ ||
+         (age >= kDefaultListLag && (!entry.has_started || entry.is_removed) && callbacks_.has_output(id));
 }
 
 void JobTracker::RemoveRequest(RequestId id, TimePoint now) {
@@ -74,7 +86,7 @@ std::optional<JobTracker::Command> JobTracker::TakeCommand(TimePoint now) {
     return command_ = {.kind = kQueryReason, .id = *id, .job = entries_.at(*id).job};
   if (now >= list_time_) {
     list_start_time_ = now;
-    return command_ = {.kind = kList};
+    return command_ = {.kind = kList, .job_ids = ListJobIds()};
   }
   if (!is_controller_up_) return std::nullopt;
   for (auto& [id, entry] : entries_) {
@@ -103,7 +115,7 @@ void JobTracker::HandleList(const std::vector<ListedJob>& jobs, TimePoint now) {
   std::map<std::string, const ListedJob*> own_jobs;
   for (const ListedJob& job : jobs) {
     if (!names_.IsOwnName(job.name)) continue;
-    if (!own_jobs.emplace(job.name, &job).second) cancelled_ids_.insert(job.id);
+    if (own_jobs.emplace(job.name, &job).first->second->id != job.id) cancelled_ids_.insert(job.id);
   }
   for (auto item = entries_.begin(); item != entries_.end();) {
     auto& [id, entry] = *item;
@@ -114,10 +126,10 @@ void JobTracker::HandleList(const std::vector<ListedJob>& jobs, TimePoint now) {
       ++item;
       continue;
     }
-    const bool is_gone = entry.was_listed || list_start_time_ - entry.submit_time >= kListLag;
+    const bool is_gone = entry.stage != Stage::kWaiting && HasJobEnded(id, entry);
     if (entry.stage == Stage::kUnclear && !entry.has_started) {
       EndRequest(id, !entry.has_seen_outage, entry.message, now);
-    } else if (entry.stage != Stage::kWaiting && is_gone) {
+    } else if (is_gone) {
       EndRequest(id, true, "", now);
     } else if (entry.stage == Stage::kWaiting && !entry.is_removed) {
       callbacks_.on_pending(id, BatchJobState::kPending, "");
@@ -129,7 +141,8 @@ void JobTracker::HandleList(const std::vector<ListedJob>& jobs, TimePoint now) {
       ++item;
       continue;
     }
-    cancelled_ids_.erase(entry.job.id);
+    // A job that no list has shown may be at another server.
+    if (entry.was_listed) cancelled_ids_.erase(entry.job.id);
     callbacks_.on_forgotten(id);
     item = entries_.erase(item);
   }
@@ -137,7 +150,8 @@ void JobTracker::HandleList(const std::vector<ListedJob>& jobs, TimePoint now) {
 }
 
 void JobTracker::UpdateEntry(RequestId id, Entry& entry, const ListedJob& job, TimePoint now) {
-  const bool has_changed = std::exchange(entry.job, job).state != job.state || !entry.was_listed;
+  const BatchJobState previous_state = std::exchange(entry.job, job).state;
+  const bool has_changed = previous_state != job.state || !entry.was_listed;
   entry.stage = Stage::kAccepted;
   entry.was_listed = true;
   if (entry.is_removed) return;
@@ -151,7 +165,7 @@ void JobTracker::UpdateEntry(RequestId id, Entry& entry, const ListedJob& job, T
     }
   } else if (entry.has_started) {
     // An older list may precede the start.
-    if (list_start_time_ - entry.start_time >= kListLag)
+    if (previous_state == BatchJobState::kRunning || list_start_time_ - entry.pilot_time >= list_lag_)
       EndRequest(id, false, "was requeued or held by the batch system", now);
   } else if (job.reason.empty() && has_reason_query_) {
     if (has_changed) callbacks_.on_pending(id, BatchJobState::kPending, "");
@@ -185,6 +199,14 @@ void JobTracker::HandleReason(const ListedJob& job, TimePoint now) {
   if (job.state == BatchJobState::kFailed)
     return EndRequest(id, true, "could not be started: " + job.reason, now);
   callbacks_.on_pending(id, job.state, job.reason);
+}
+
+std::vector<std::string> JobTracker::ListJobIds() const {
+  std::vector<std::string> job_ids;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.job.id.empty()) job_ids.push_back(entry.job.id);
+  }
+  return job_ids;
 }
 
 bool JobTracker::HasUnclearSubmission() const {

@@ -1,7 +1,8 @@
 // Keeps the jobs of a batch system in step with the requests of one agent. No I/O.
 //
 // Every request has a name of its own, and is submitted once. The list of jobs decides what became of a
-// submission without a reply. A list that fails changes nothing. A listed job of this agent, or of an earlier
+// submission without a reply. A list that fails changes nothing, and neither does one that lacks a job whose
+// pilot is heard. A listed job of this agent, or of an earlier
 // one of its plan, that belongs to no request is cancelled, however late it appears.
 #pragma once
 
@@ -27,7 +28,7 @@ class JobTracker {
     Kind kind = Kind::kList;
     RequestId id = 0;                  // For kSubmit.
     ListedJob job;                     // For kQueryReason.
-    std::vector<std::string> job_ids;  // For kCancel.
+    std::vector<std::string> job_ids;  // For kCancel. For kList, as from ListJobIds.
   };
   // They may call RemoveRequest.
   struct Callbacks {
@@ -37,14 +38,17 @@ class JobTracker {
     std::function<void(RequestId, bool has_failed, const std::string& message)> on_end;
     // The batch system no longer has the job of a removed request.
     std::function<void(RequestId)> on_forgotten;
+    // Whether the batch system has delivered the output of the request's job, which shows that it has run.
+    std::function<bool(RequestId)> has_output;
   };
 
-  JobTracker(JobNames names, bool has_reason_query, Callbacks callbacks)
-      : names_(std::move(names)), has_reason_query_(has_reason_query), callbacks_(std::move(callbacks)) {}
+  // `list_lag` is that of BatchSystem::GetListLag.
+  JobTracker(JobNames names, bool has_reason_query, Duration list_lag, Callbacks callbacks)
+      : names_(std::move(names)), has_reason_query_(has_reason_query), list_lag_(list_lag), callbacks_(std::move(callbacks)) {}
 
   void AddRequest(RequestId id);
-  // Its pilot has connected.
-  void HandleStart(RequestId id, TimePoint now);
+  // Its pilot has connected, or has sent a message.
+  void HandlePilotMessage(RequestId id, TimePoint now);
   // Cancels its job, if it has one. Calls no callback.
   void RemoveRequest(RequestId id, TimePoint now);
 
@@ -61,6 +65,8 @@ class JobTracker {
 
   // Whether a job may exist that no list has shown yet.
   bool HasUnclearSubmission() const;
+  // Of the jobs that are not known to have ended.
+  std::vector<std::string> ListJobIds() const;
 
  private:
   enum class Stage : uint8_t { kWaiting, kSubmitting, kUnclear, kAccepted };
@@ -68,12 +74,15 @@ class JobTracker {
     Stage stage = Stage::kWaiting;
     ListedJob job;  // As last listed; its id is empty while unknown.
     std::string message;
-    TimePoint submit_time, start_time;
+    TimePoint submit_time, pilot_time;  // The latter is that of its latest message.
     bool has_started = false, was_listed = false, is_removed = false;
     bool has_seen_outage = false;  // Since its submission.
   };
 
   void UpdateEntry(RequestId id, Entry& entry, const ListedJob& job, TimePoint now);
+  bool IsPilotHeard(const Entry& entry) const;
+  // For a job that the latest list lacks.
+  bool HasJobEnded(RequestId id, const Entry& entry) const;
   void EndRequest(RequestId id, bool has_failed, const std::string& message, TimePoint now);
   void ScheduleList(TimePoint now);
   // Shortens the interval between lists, which grows again with time.
@@ -81,6 +90,7 @@ class JobTracker {
 
   const JobNames names_;
   const bool has_reason_query_;
+  const Duration list_lag_;
   const Callbacks callbacks_;
   std::map<RequestId, Entry> entries_;
   std::optional<Command> command_;  // The one that runs.

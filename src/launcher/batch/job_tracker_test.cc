@@ -63,10 +63,10 @@ class BatchSimulation {
     ++names_.agent_id;
     manager_.emplace(std::vector(kSimulatedShareCount, AllocationPlan{.share = {.worker_count = 1}}), false);
     tracker_.emplace(
-        names_, true,
+        names_, true, kDefaultListLag,
         JobTracker::Callbacks{
             [this](RequestId id, BatchJobState, const std::string&) { EXPECT_TRUE(requests_.contains(id)); },
-            std::bind_front(&BatchSimulation::HandleTrackedEnd, this), [](RequestId) {}});
+            std::bind_front(&BatchSimulation::HandleTrackedEnd, this), [](RequestId) {}, [](RequestId) { return false; }});
   }
 
   void HandleTrackedEnd(RequestId id, bool has_failed, const std::string& message) {
@@ -104,6 +104,7 @@ class BatchSimulation {
       if (job.listed.state == BatchJobState::kRunning) {
         if (job.request_id == 0) return Draw(0.01);  // A pilot without contact exits.
         manager_->HandleTaskReport(job.request_id, {.is_busy = has_work}, now_);
+        if (!job.is_lost) tracker_->HandlePilotMessage(job.request_id, now_);
         return false;
       }
       if (job.listed.state != BatchJobState::kPending || is_down_ || now_ < job.visible_time || !Draw(0.05))
@@ -123,7 +124,7 @@ class BatchSimulation {
       return false;
     }
     job = {{job.listed.id, job.listed.name, BatchJobState::kRunning}, job.visible_time, id};
-    tracker_->HandleStart(id, now_);
+    tracker_->HandlePilotMessage(id, now_);
     manager_->HandleStart(id, now_);
     return true;
   }
@@ -171,7 +172,8 @@ class BatchSimulation {
     if (fails) return [this] { tracker_->HandleListFailure("no answer", false, now_); };
     std::vector<ListedJob> list;
     for (const Job& job : jobs_) {
-      if (now_ >= job.visible_time) list.push_back(job.listed);
+      const bool is_omitted = has_faults && job.request_id != 0 && Draw(0.1);
+      if (now_ >= job.visible_time && !is_omitted) list.push_back(job.listed);
     }
     return [this, list] { tracker_->HandleList(list, now_); };
   }
@@ -216,7 +218,7 @@ TEST(JobTrackerTest, RequeuedJobThatRunsAgainIsCancelled) {
   const TimePoint now(1h);
   std::optional<bool> has_request_failed;
   JobTracker tracker(
-      names, false,
+      names, false, kDefaultListLag,
       {.on_pending = [](RequestId, BatchJobState, const std::string&) {},
        .on_end = [&](RequestId, bool has_failed, const std::string&) { has_request_failed = has_failed; }});
   tracker.AddRequest(1);
@@ -224,7 +226,7 @@ TEST(JobTrackerTest, RequeuedJobThatRunsAgainIsCancelled) {
   tracker.HandleList({}, now);
   ASSERT_EQ(tracker.TakeCommand(now).value().kind, kSubmit);
   tracker.HandleSubmission("7", "", now);
-  tracker.HandleStart(1, now);
+  tracker.HandlePilotMessage(1, now);
   ASSERT_EQ(tracker.TakeCommand(now + 2s).value().kind, kList);
   tracker.HandleList(
       {{.id = "7", .name = names.FormatName(1), .state = BatchJobState::kRunning, .was_requeued = true}},

@@ -15,8 +15,9 @@ class LsfSystem : public BatchSystem {
  public:
   BatchCommand MakeSubmitCommand(const PilotJob& job) const override {
     const uint32_t slots_per_node = std::max(job.cores_per_node, 1U);
-    // Without LSB_NTRIES, bsub repeats a request for ever while the user has too many pending jobs.
-    CommandLine words = {"env", "LSB_NTRIES=1", "bsub", "-J", job.name, "-rn"};
+    // Without LSB_NTRIES, bsub repeats a request for ever while the user has too many pending jobs. With
+    // BSUB_QUIET, it prints no id.
+    CommandLine words = {"env", "-u", "BSUB_QUIET", "LSB_NTRIES=1", "bsub", "-J", job.name, "-rn"};
     AppendWords(words, {"-o", job.directory + '/' + GetOutputName(job.name), "-n",
                         std::to_string(job.node_count * slots_per_node), "-R",
                         fmt::format("span[ptile={}]", slots_per_node)});
@@ -26,9 +27,10 @@ class LsfSystem : public BatchSystem {
           words,
           {"-W", std::to_string(std::chrono::ceil<std::chrono::minutes>(*job.config.time_limit).count())});
     }
-    // The default unit and the default method of reservation depend on the site.
+    // The default unit and the default method of reservation depend on the site. Some sites apply -M to the sum
+    // over all hosts.
     if (const uint64_t size = RoundUpToMebibytes(job.resources.memory_size); size != 0)
-      AppendWords(words, {"-M", fmt::format("{}MB", size), "-R", fmt::format("rusage[mem={}MB/host]", size)});
+      AppendWords(words, {"-M", fmt::format("{}MB", job.node_count * size), "-R", fmt::format("rusage[mem={}MB/host]", size)});
     if (job.resources.gpu_count != 0)
       AppendWords(words, {"-gpu", fmt::format("num={}:j_exclusive=yes", job.resources.gpu_count)});
     if (!job.excluded_nodes.empty())
@@ -42,10 +44,13 @@ class LsfSystem : public BatchSystem {
     return MatchLine(output, R"(Job <(\d+)> is submitted.*)");
   }
 
-  CommandLine MakeListCommand() const override {
+  CommandLine MakeListCommand(const std::vector<std::string>& /*job_ids*/) const override {
     return {"env",       "LSB_NTRIES=1", "bjobs",
             "-noheader", "-o",           "jobid job_name stat pend_reason delimiter='|'"};
   }
+
+  // bjobs answers from a copy of the state, which is up to MBD_REFRESH_TIME old, and that is at most 300 s.
+  Duration GetListLag() const override { return 5min + kDefaultListLag; }
 
   std::optional<std::vector<ListedJob>> ParseJobList(bool is_success, const std::string& output,
                                                      const std::string& errors) const override {

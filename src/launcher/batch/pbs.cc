@@ -1,17 +1,59 @@
 // OpenPBS, PBS Professional and Torque.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "launcher/batch/batch_system.h"
 
 namespace metacomm {
 namespace {
 
+// Only `qstat -f` has whole names, and without ids it would list every user's jobs. qselect finds the jobs of
+// earlier agents, which are not rerunnable, but only at the default server. The status of qstat is that of its last
+// failure, which may concern another job, so each argument must have a record, or be called unknown or finished.
+constexpr const char* kPbsListScript = R"sh(
+ids=$(qselect -u "$(id -un)" -r n) || exit
+ids=$(printf '%s\n' $ids "$@" | sort -u)
+test -n "$ids" || exit 0
+output=$({ errors=$(qstat -f $ids 2>&1 >&3); printf '\n%s\n' "$errors"; } 3>&1)
+for id; do
+  printf '%s\n' "$output" | grep -E " ${id%%.*}([. ]|\$)" | grep -qE 'Job Id|Job has finished' && continue
+  printf '%s\n' "$output" | grep '^qstat' >&2
+  exit 1
+done
+printf '%s\n' "$output"
+)sh";
+
+// The cgroups hook confines a job to its chunks, also on an exclusive node. So a chunk gets the processors and
+// the memory that every node has. The arguments are the job's name, its nodes, the rest of a chunk, "mem" or
+// nothing, and the other options.
+constexpr const char* kPbsWholeNodeScript = R"sh(
+size=$(pbsnodes -a 2> /dev/null < /dev/null | awk -v with_memory="$4" '
+  $1 == "resources_available.ncpus" && $3 > 0 && (!cpus || $3 < cpus) { cpus = $3 + 0 }
+  $1 == "resources_available.mem" {
+    size = int($3 * 1024 ^ (index("kmgt", substr($3, length($3) - 1, 1)) - 2))
+    if (size > 0 && (!memory || size < memory)) memory = size
+  }
+  END { printf "ncpus=%d", cpus ? cpus : 1; if (memory && with_memory) printf ":mem=%dmb", memory }')
+name=$1 chunks=select=$2:$size$3
+shift 4
+exec qsub -N "$name" -l "$chunks" "$@"
+)sh";
+
 class PbsSystem : public BatchSystem {
  public:
   BatchCommand MakeSubmitCommand(const PilotJob& job) const override {
+    CommandLine words = {"qsub", "-N", job.name};
+    if (job.cores_per_node == 0 && !job.config.is_torque) {
+      words = {"sh", "-c", kPbsWholeNodeScript, "sh", job.name, std::to_string(job.node_count), FormatGpuRequest(job),
+               DoOptionsSetMemory(job.config.options) ? "" : "mem"};
+    }
     // A rerun would only be refused by the agent.
-    CommandLine words = {"qsub", "-N", job.name, "-S", "/bin/sh", "-r", "n", "-j", "oe", "-m", "n"};
-    AppendWords(words, {"-o", job.directory + '/' + GetOutputName(job.name)});
+    AppendWords(words, {"-S", "/bin/sh", "-r", "n", "-j", "oe", "-m", "n"});
+    // qsub takes only printable ASCII, and a colon follows a host name.
+    const bool is_plain_path = std::ranges::all_of(
+        job.directory, [](unsigned char character) { return character >= ' ' && character <= '~' && character != ':'; });
+    AppendWords(words, {"-o", is_plain_path ? job.directory + '/' + GetOutputName(job.name) : "/dev/null"});
     AppendWords(words, job.config.is_torque ? ListTorqueResources(job) : ListResources(job));
     if (job.config.time_limit) {
       const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(*job.config.time_limit).count();
@@ -19,19 +61,17 @@ class PbsSystem : public BatchSystem {
                                             seconds % 60)});
     }
     AppendWords(words, job.config.options);
-    return {words, job.script};
+    return {words, is_plain_path ? job.script : RedirectScriptOutput(job)};
   }
 
   std::string ParseJobId(const std::string& output) const override {
     return MatchLine(output, R"((\d+(?:\.[^\s]+)?))");
   }
 
-  // Only `qstat -f` has whole names, and without ids it would list every user's jobs. It exits with status 35
-  // or 153 for a job that has ended since qselect.
-  CommandLine MakeListCommand() const override {
-    return {"sh", "-c",
-            R"sh(ids=$(qselect -u "$(id -un)") || exit; test -n "$ids" || exit 0; qstat -f $ids; )sh"
-            R"sh(status=$?; case $status in 35 | 153) exit 0 ;; esac; exit $status)sh"};
+  CommandLine MakeListCommand(const std::vector<std::string>& job_ids) const override {
+    CommandLine words = {"sh", "-c", kPbsListScript, "sh"};
+    AppendWords(words, job_ids);
+    return words;
   }
 
   std::optional<std::vector<ListedJob>> ParseJobList(bool is_success, const std::string& output,
@@ -86,12 +126,16 @@ class PbsSystem : public BatchSystem {
   }
 
  private:
+  static std::string FormatGpuRequest(const PilotJob& job) {
+    return job.resources.gpu_count != 0 ? fmt::format(":ngpus={}", job.resources.gpu_count) : "";
+  }
+
   static CommandLine ListResources(const PilotJob& job) {
-    std::string chunks = fmt::format("select={}:ncpus={}", job.node_count, std::max(job.cores_per_node, 1U));
+    if (job.cores_per_node == 0) return {"-l", "place=scatter:excl"};
+    std::string chunks = fmt::format("select={}:ncpus={}", job.node_count, job.cores_per_node);
     if (job.resources.memory_size != 0)
       chunks += fmt::format(":mem={}mb", RoundUpToMebibytes(job.resources.memory_size));
-    if (job.resources.gpu_count != 0) chunks += fmt::format(":ngpus={}", job.resources.gpu_count);
-    return {"-l", chunks, "-l", job.cores_per_node == 0 ? "place=scatter:excl" : "place=scatter"};
+    return {"-l", chunks + FormatGpuRequest(job), "-l", "place=scatter"};
   }
 
   static CommandLine ListTorqueResources(const PilotJob& job) {

@@ -90,6 +90,10 @@ bool RequestSizer::SuitsNoClass(const AllocationPlan& plan, const NodeResources&
          });
 }
 
+bool RequestSizer::ExcludesWaitingClass() const {
+  return classes_ && std::ranges::any_of(*classes_, [&](const WaitingClass& needs) { return needs.memory_size > memory_bound_; });
+}
+
 void RequestSizer::HandleGrant(const NodeResources& resources) {
   granted_memory_size_ = std::max(granted_memory_size_, resources.memory_size);
   has_other_refusal_ = false;

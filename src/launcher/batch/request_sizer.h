@@ -37,6 +37,8 @@ class RequestSizer {
   // Returns whether the next request will ask for less memory.
   bool HandleRefusal(const AllocationPlan& plan, const NodeResources& resources);
   void ForgetRefusals() { memory_bound_ = UINT64_MAX; }
+  // Whether refusals keep every request too small for some waiting class.
+  bool ExcludesWaitingClass() const;
   bool IsRefused(const NodeResources& resources) const { return resources.memory_size > memory_bound_; }
 
  private:

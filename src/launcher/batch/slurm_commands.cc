@@ -176,7 +176,15 @@ void RequestResources(CommandLine& allocation_command, const NodeResources& reso
   CommandLine options;
   if (resources.memory_size != 0)
     options.push_back(fmt::format("--mem={}M", RoundUpToMebibytes(resources.memory_size)));
-  if (resources.gpu_count != 0) options.push_back(fmt::format("--gres=gpu:{}", resources.gpu_count));
+  const CommandLine given_options(allocation_command.begin(), FindOptionsEnd(allocation_command));
+  // Only the last --gres counts.
+  const std::string gres = FindOption(given_options, "--gres=", "--gres").value_or("");
+  const bool has_gpus = HasMatchingOption({gres}, "(^|,)(gres[:/])?gpu(:|,|$)") ||
+                        std::ranges::any_of(given_options, [](const std::string& option) {
+                          return option.starts_with("-G") || option.starts_with("--gpus");
+                        });
+  if (resources.gpu_count != 0 && !has_gpus)
+    options.push_back(fmt::format("--gres={}{}gpu:{}", gres, gres.empty() ? "" : ",", resources.gpu_count));
   allocation_command.insert(FindOptionsEnd(allocation_command), options.begin(), options.end());
 }
 

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <bit>
 #include <charconv>
+#include <utility>
 #include <fstream>
 
 #include "base/checksum.h"
@@ -89,25 +91,49 @@ void DetectMemory(const Variables& variables, const fs::path& root, HostResource
   }
 }
 
+// CUDA numbers the devices that a process can open from 0, whatever their minor numbers are.
+uint64_t CountGpuDevices(const fs::path& root) {
+  std::error_code error;
+  return std::ranges::count_if(fs::directory_iterator(root / "dev", error), [](const fs::directory_entry& entry) {
+    const std::string name = entry.path().filename();
+    return name.starts_with("nvidia") && ParseNumber<uint32_t>(name.substr(6)) && access(entry.path().c_str(), W_OK) == 0;
+  });
+}
+
+// Returns the mask of the job's GPUs on a node whose other GPUs are visible too. Grid Engine may name them, as
+// "0 1" or "gpu0 gpu1". Otherwise the site's agent divides them among its jobs.
+uint64_t FindAllocatedGpuMask(const Variables& variables) {
+  const auto variable = variables.find("METACOMM_GPU_VARIABLE");
+  const auto names = variable != variables.end() ? variables.find(variable->second) : variables.end();
+  uint64_t mask = 0;
+  for (const std::string_view name : SplitText(names != variables.end() ? std::string_view(names->second) : "", ' ')) {
+    const auto index = ParseNumber<uint32_t>(name.substr(name.find_last_not_of("0123456789") + 1));
+    if (index && *index < kMaxGpuCount) mask |= uint64_t{1} << *index;
+  }
+  return mask != 0 ? mask : GetNumberVariable(variables, "METACOMM_ALLOCATED_GPU_MASK");
+}
+
 std::vector<std::string> DetectGpus(const Variables& variables, const fs::path& root) {
   std::vector<std::string> names;
+  const uint64_t limit = GetNumberVariable(variables, "METACOMM_ALLOCATED_GPUS");
   if (const auto visible = variables.find("CUDA_VISIBLE_DEVICES"); visible != variables.end()) {
-    // CUDA stops at the first invalid entry, such as -1 or Slurm's NoDevFiles.
-    for (const std::string_view name : SplitText(visible->second, ',')) {
-      if (!ParseNumber<uint32_t>(name) && !name.starts_with("GPU-") && !name.starts_with("MIG-")) break;
+    // CUDA stops at the first invalid entry, such as -1, Slurm's NoDevFiles or HTCondor's 10000.
+    for (const std::string_view entry : SplitText(visible->second, ',')) {
+      const std::string_view name = TrimWhitespace(entry);
+      if (ParseNumber<uint32_t>(name).value_or(UINT32_MAX) >= kMaxGpuCount && !name.starts_with("GPU-") &&
+          !name.starts_with("MIG-"))
+        break;
       names.emplace_back(name);
     }
   } else if (!variables.contains("SLURM_JOB_ID")) {  // Slurm sets the variable for a job with GPUs.
-    // CUDA numbers the devices that a process can open from 0, whatever their minor numbers are.
-    std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(root / "dev", error)) {
-      const std::string name = entry.path().filename();
-      if (name.starts_with("nvidia") && ParseNumber<uint32_t>(name.substr(6)) &&
-          access(entry.path().c_str(), W_OK) == 0)
-        names.push_back(std::to_string(names.size()));
+    const uint64_t device_count = std::min<uint64_t>(CountGpuDevices(root), kMaxGpuCount);
+    const uint64_t mask = FindAllocatedGpuMask(variables);
+    // A control group hides the other jobs' devices.
+    const bool has_all = mask == 0 || std::cmp_less_equal(device_count, std::popcount(mask));
+    for (uint64_t index = 0; index < device_count; ++index) {
+      if (has_all || (mask >> index & 1) != 0) names.push_back(std::to_string(index));
     }
   }
-  const uint64_t limit = GetNumberVariable(variables, "METACOMM_ALLOCATED_GPUS");
   names.resize(std::min<uint64_t>({names.size(), limit > 0 ? limit : UINT64_MAX, kMaxGpuCount}));
   return names;
 }

@@ -1,9 +1,18 @@
 #include "ensemble/worker/resources/memory_guard.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "base/system/process_status.h"
 
 namespace metacomm {
 namespace {
+
+// From vfork or posix_spawn until its exec, a child has its parent's address space.
+bool HasAddressSpaceOfParent(pid_t pid, const ProcessFile& status) {
+  constexpr int kAddressSpaceKind = 1;  // KCMP_VM.
+  return syscall(SYS_kcmp, pid, static_cast<pid_t>(status.GetNumber("PPid", 10)), kAddressSpaceKind, 0, 0) == 0;
+}
 
 // About the rate at which one process can touch new pages.
 constexpr double kGrowthBytesPerSecond = 4e9;
@@ -19,6 +28,10 @@ uint64_t MeasureMemory(const std::vector<pid_t>& pids, uint64_t limit) {
   uint64_t total_size = 0;
   for (const pid_t pid : pids) {
     const ProcessFile status(pid, "status");
+    if (HasAddressSpaceOfParent(pid, status)) {
+      sizes.push_back(0);
+      continue;
+    }
     // Linux 4.5 has added the parts of VmRSS.
     const uint64_t size = status.GetNumber("RssAnon", 10) + status.GetNumber("RssShmem", 10);
     total_size += sizes.emplace_back((size > 0 ? size : status.GetNumber("VmRSS", 10)) << 10);
