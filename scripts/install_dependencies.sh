@@ -51,6 +51,7 @@ test_packages=(
   libgmock-dev
   libgtest-dev
   libmpich-dev
+  libsqlite3-dev
   mpich
   munge
   netcdf-bin

@@ -45,6 +45,15 @@ def read_executions(workspace):
     return [(int(line.split()[0]), line.split()[1]) for line in lines]
 
 
+def list_repetition_sites(workspace):
+    """Returns, for each gated task that has run again, the sites of its repetitions."""
+    executions = collections.defaultdict(list)
+    for path in sorted(workspace.directory.glob("gated-*"), key=lambda path: path.stat().st_mtime_ns):
+        _, site, task, _ = path.name.split("-")
+        executions[task].append(site)
+    return {task: sites[1:] for task, sites in executions.items() if sites[1:]}
+
+
 @pytest.mark.parametrize(
     ("form", "table", "crashes"),
     [
@@ -132,7 +141,8 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form, ta
     job.wait_for_exit(1)
     assert "has died 3 times (max_attempts) before it answered the task" in job.read_output()
     assert "(tag 1, 4 bytes: 17)" in job.read_output()
-    assert [task for task, _ in read_executions(workspace)].count(17) == 3
+    assert len(list(workspace.directory.glob("task-17-*"))) == 3
+    assert [task for task, _ in read_executions(workspace)].count(17) == (3 if table else 1)
 
 
 @pytest.mark.parametrize(
@@ -275,8 +285,8 @@ def test_ranks_of_a_lost_site_move_to_the_masters_site(
     for role in ["worker", "gateway"] if has_lost_gateways else ["worker"]:
         for index in range(2):
             job.signal_process(role, signal.SIGSTOP, index, site="arm")
-    wait_until(lambda: len(read_executions(workspace)) >= 14)
-    assert {site for _, site in read_executions(workspace)[12:]} == {"x86"}
+    wait_until(lambda: len(list_repetition_sites(workspace)) >= 2)
+    assert set().union(*list_repetition_sites(workspace).values()) == {"x86"}
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
 
@@ -297,8 +307,8 @@ def test_ranks_move_to_a_third_site_once_the_masters_site_is_full(workspace, com
     psutil.Process(agent["pid"]).suspend()
     for index in range(3):
         job.signal_process("worker", signal.SIGSTOP, index, site="lost")
-    wait_until(lambda: len({task for task, _ in read_executions(workspace)[12:] if task >= 6}) == 3)
-    assert {site for _, site in read_executions(workspace)[12:]} == {"home", "spare"}
+    wait_until(lambda: len(list_repetition_sites(workspace)) == 3)
+    assert set().union(*list_repetition_sites(workspace).values()) == {"home", "spare"}
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
 
@@ -321,7 +331,7 @@ def test_ranks_of_a_slurm_site_are_restarted(workspace, compile_program, fault):
         workspace.run_command("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
     else:
         workspace.run_command("scancel", *cluster.list_jobs())
-    wait_until(lambda: len(read_executions(workspace)) > 6)
+    wait_until(lambda: list_repetition_sites(workspace))
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
     assert "passed with 4 ranks" in job.read_output()
@@ -334,7 +344,7 @@ def test_rank_of_a_lost_host_moves_to_another_host(workspace, compile_program, l
     job = (hosts := SimulatedHosts(workspace, "ssh", program, mpi_reissue=TABLE)).start()
     wait_until(lambda: len(read_executions(workspace)) == 2 * len(HOSTS))
     hosts.kill_host(lost_host, loses_disk=True)
-    wait_until(lambda: len(read_executions(workspace)) > 2 * len(HOSTS))
+    wait_until(lambda: list_repetition_sites(workspace))
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
 
@@ -343,7 +353,7 @@ def test_killed_agent_does_not_end_the_job(workspace, start_job):
     job = start_job("gated")
     wait_until(lambda: len(read_executions(workspace)) == 12)
     psutil.Process(job.wait_for_agent("arm")["pid"]).kill()
-    wait_until(lambda: len(read_executions(workspace)) >= 14)
+    wait_until(lambda: len(list_repetition_sites(workspace)) >= 2)
     workspace.write_file("gate", "")
     job.wait_for_exit(0)
 

@@ -1,6 +1,8 @@
-"""The replay of a restarted MPI worker changes no file (docs/mpi-reissue.md)."""
+"""After a death, the files of an MPI worker equal those of a run without it (docs/mpi-reissue.md)."""
 
+import os
 import random
+import re
 
 import pytest
 
@@ -91,3 +93,44 @@ def test_change_that_cannot_be_kept_private_ends_the_job(workspace, compile_prog
     completed, _ = run_commands(workspace, program, "job", 2, commands, expected_status=1)
     assert "it renames the directory" in completed.stderr and "stateless_workers" in completed.stderr
     assert (workspace.directory / "job/files/directory").is_dir()
+
+
+def run_file_workers(workspace, program, seed, kills):
+    """Returns the contents of the job's files and its output. The order of different ranks' lines is free."""
+    directory = workspace.directory / kills / "files"
+    (directory.parent / "deaths").mkdir(parents=True)
+    for rank in (1, 2):
+        for name in ("existing", "extended"):
+            workspace.write_file(f"{kills}/files/{name}.{rank}", "1\n")
+        if seed % 2 == 1:  # An earlier job has left its results.
+            for name in ("buffered", "formatted", "unformatted"):
+                workspace.write_file(f"{kills}/files/{name}.{rank}", "earlier\n" * 20_000)
+    workspace.write_file(f"{kills}/files/shared_log", "earlier\n")
+    sites = [{"name": "home", "workers": 2}]
+    configuration = workspace.write_configuration(sites, max_attempts=100, mpi_reissue={})
+    job = ["metacomm", "run", "--config", configuration, "--output", directory.parent / "output", "--"]
+    completed = workspace.run_command("env", "-C", directory, *job, program, seed, kills, timeout=600)
+    assert ("has died" in completed.stderr) == (kills != "none")
+    contents = {"output": sorted(completed.stdout.splitlines())}
+    for path in directory.rglob("*"):
+        data = path.read_bytes() if path.is_file() else None
+        if path.name.startswith(("timed", "shared_times")):
+            data = re.sub(rb"@\d+\n", b"\n", data)
+        contents[str(path.relative_to(directory))] = (
+            sorted(data.splitlines()) if path.name in ("shared_log", "shared_times") else data
+        )
+    return contents
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("METACOMM_SEED_COUNT", 3))))
+@pytest.mark.parametrize(("language", "kills"), [("c", "points"), ("c", "timer"), ("fortran", "points")])
+def test_files_and_output_do_not_depend_on_deaths(workspace, compile_program, language, kills, seed):
+    if language == "c":
+        program = compile_program("programs/mpi/file_worker.c", "-lsqlite3")
+    else:
+        program = compile_program("programs/mpi/fortran_file_worker.f90", compiler="mpifort.metacomm")
+    expected_contents = run_file_workers(workspace, program, seed, "none")
+    contents = run_file_workers(workspace, program, seed, kills)
+    assert contents.keys() == expected_contents.keys()
+    for name, data in contents.items():
+        assert data == expected_contents[name], name

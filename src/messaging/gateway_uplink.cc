@@ -1,6 +1,7 @@
 #include "messaging/gateway_uplink.h"
 
 #include "base/system/background_thread.h"
+#include "wire/rank_tracing.h"
 
 namespace metacomm {
 
@@ -22,7 +23,10 @@ GatewayUplink::GatewayUplink(const ProcessContext& context, std::function<void()
   if (client_->GetGatewayCount() == 0) local_host_ = "127.0.0.1";
   while (local_host_.empty() && !events_.fatal_error) loop_.RunOnce(lock, 1h);
   if (events_.fatal_error) throw Error(*events_.fatal_error);
-  thread_ = StartBackgroundThread([this] { loop_.Run(); });
+  thread_ = StartBackgroundThread([this] {
+    NotifyRankTracer(TracerNotice::kInternalThread);
+    loop_.Run();
+  });
 }
 
 GatewayUplink::~GatewayUplink() {

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "base/system/background_thread.h"
+#include "wire/rank_tracing.h"
 
 namespace metacomm {
 namespace {
@@ -58,7 +59,10 @@ ProgressEngine::~ProgressEngine() {
 }
 
 void ProgressEngine::StartBackgroundPolling() {
-  thread_ = StartBackgroundThread([this] { RunBackgroundThread(); });
+  thread_ = StartBackgroundThread([this] {
+    NotifyRankTracer(TracerNotice::kInternalThread);
+    RunBackgroundThread();
+  });
 }
 
 void ProgressEngine::NotifyWaiters() {

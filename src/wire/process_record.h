@@ -2,6 +2,8 @@
 // exited, to decide whether to restart the rank and which unit was running.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <cstdint>
 #include <optional>
 
@@ -101,6 +103,16 @@ class ProcessRecord {
   }
   Duration GetSyncDuration() const { return page_[kSyncDurationOffset] * kSyncDurationUnit; }
 
+  // A worker of a job with [mpi_reissue] tells its tracer how many events it has replayed or recorded, and
+  // how many of them were not those of non-blocking collective operations.
+  void SetEventCounts(uint32_t total_count, uint32_t program_count) {
+    GetWord(kEventCountOffset) = htonl(total_count);
+    GetWord(kEventCountOffset + 4) = htonl(program_count);
+  }
+  std::pair<uint32_t, uint32_t> GetEventCounts() const {
+    return {ntohl(GetWord(kEventCountOffset)), ntohl(GetWord(kEventCountOffset + 4))};
+  }
+
   // The agent tells a worker when its host will be lost. This may change at any time.
   void SetHostDeadline(std::optional<TimePoint> deadline);
   std::optional<TimePoint> GetHostDeadline() const;
@@ -146,7 +158,8 @@ class ProcessRecord {
     kMemoryOffset = 24,
     kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.
     kDeadlineOffset,
-    kPipesOffset = kDeadlineOffset + 16,
+    kEventCountOffset = (kDeadlineOffset + 16 + 3) / 4 * 4,
+    kPipesOffset = kEventCountOffset + 8,
     kSize = kPipesOffset + 8 * kMaxPipeCount
   };
 
@@ -156,6 +169,9 @@ class ProcessRecord {
       page_[offset + index] = static_cast<uint8_t>(value >> (56 - 8 * index));
   }
   uint64_t LoadNumber(int offset) const;
+  volatile uint32_t& GetWord(int offset) const {
+    return *reinterpret_cast<volatile uint32_t*>(page_ + offset);
+  }
   std::optional<uint32_t> LoadIndex(int offset) const;
 
   // Volatile, so that the stores happen in program order whichever instruction the process dies at.

@@ -101,12 +101,14 @@ const CommandRegistration kTracePaths("trace-paths", "Log the paths that a comma
 
 CommandAction DefineReplay(CLI::App& command) {
   const auto program = std::make_shared<CommandLine>();
+  const auto is_restart = std::make_shared<bool>();
   command.group("");
+  command.add_flag("--restart", *is_restart);
   AddProgramOption(command, *program);
-  return [program] { return ExecuteUnderReplayTracer(*program); };
+  return [program, is_restart] { return ExecuteUnderReplayTracer(*program, *is_restart); };
 }
 
-const CommandRegistration kReplay(kReplayCommand, "Run a restarted MPI worker", DefineReplay);
+const CommandRegistration kReplay(kReplayCommand, "Run an MPI worker that can be restarted", DefineReplay);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
 const CommandRegistration kForwardInput("forward-input", "Copy standard input to the master",
                                         DefineForwardInput);

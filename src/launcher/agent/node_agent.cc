@@ -331,9 +331,11 @@ void NodeAgent::StartProcess(Process& process) {
     SpawnOptions options = MakeSpawnOptions(options_, job_, *process.range, state,
                                             process.holder_slot ? &*process.holder_slot : nullptr);
     if (state.role == ProcessRole::kMaster) process.holder_slot.value().AddMasterInputs(options);
-    if (may_replay && job_.observes_units && !job_.mpi_reissue.has_stateless_workers &&
-        directive_.mode != ProcessMode::kEnsemble)
+    if (state.is_reissued && job_.observes_units && !job_.mpi_reissue.has_stateless_workers &&
+        directive_.mode != ProcessMode::kEnsemble) {
       options.command.insert(options.command.begin(), {GetExecutablePath(), kReplayCommand, "--"});
+      if (may_replay) options.command.insert(options.command.begin() + 2, "--restart");
+    }
     FileDescriptor record_file;
     if (state.role == ProcessRole::kWorker) AppendWords(options.variables, worker_variables_);
     if (IsRank(state.role) || IsService(state.role)) {
@@ -451,6 +453,7 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
   if (process.record) {
     state.is_finished = process.record->IsFinished();
     state.is_aborted = process.record->IsAborted();
+    state.is_stateless = state.is_reissued && job_.mpi_reissue.has_stateless_workers;
     summary.exit_reason = process.record->GetExitReason();
     state.is_released = summary.exit_reason == ExitReason::kTimeLimit;
     summary.was_running_unit = process.record->GetRunningUnit().has_value();

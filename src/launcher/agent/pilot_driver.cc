@@ -80,7 +80,8 @@ class PilotDriver : public AllocationDriver {
     } catch (const Error& error) {
       LogMessage(error.what());
     }
-    if (!is_released || tracker_.HasUnclearSubmission()) StartPilotRelease(config_.system, names_, tracker_.ListJobIds());
+    if (!is_released || tracker_.HasUnclearSubmission())
+      StartPilotRelease(config_.system, names_, tracker_.ListJobIds());
   }
 
   bool IsReady(size_t /*share_index*/) const override { return files_.IsReady(); }
@@ -138,7 +139,7 @@ class PilotDriver : public AllocationDriver {
     Directive directive;
     std::optional<TimePoint> start_time;
     std::map<uint32_t, uint64_t> connection_keys;  // By task.
-    std::map<std::string, uint64_t> gpu_masks;  // By host: see SelectUnnamedGpus.
+    std::map<std::string, uint64_t> gpu_masks;     // By host: see SelectUnnamedGpus.
   };
   struct Peer {
     std::unique_ptr<Connection> connection;
@@ -314,9 +315,11 @@ class PilotDriver : public AllocationDriver {
   uint64_t SelectUnnamedGpus(const std::string& host, uint64_t count) const {
     uint64_t used_mask = 0, mask = 0;
     for (const auto& [id, request] : requests_) {
-      if (const auto entry = request.gpu_masks.find(host); entry != request.gpu_masks.end()) used_mask |= entry->second;
+      if (const auto entry = request.gpu_masks.find(host); entry != request.gpu_masks.end())
+        used_mask |= entry->second;
     }
-    for (uint64_t bit = 1; bit != 0 && std::cmp_less(std::popcount(mask), count); bit <<= 1) mask |= bit & ~used_mask;
+    for (uint64_t bit = 1; bit != 0 && std::cmp_less(std::popcount(mask), count); bit <<= 1)
+      mask |= bit & ~used_mask;
     return mask;
   }
 

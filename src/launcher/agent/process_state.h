@@ -24,6 +24,7 @@ struct ProcessState {
   bool has_run = false;                      // Some incarnation got past its start.
   uint32_t failure_count = 0;                // Consecutive incarnations that did not.
   bool is_reissued = false;    // A worker of a job with [mpi_reissue]. Any agent may take it over.
+  bool is_stateless = false;   // With stateless_workers, so it has no work left after MPI_Finalize.
   QueueReason pending_reason;  // Of an allocation.
 
   // About the last exit.
@@ -41,8 +42,8 @@ struct ProcessState {
   LostSites lost_sites;  // For rank 0 of an MPI job.
 
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
-                  failure_count, exit, is_aborted, is_finished, failure, final_state, final_message,
-                  holder_index, is_idle_spare, pending_reason, is_released, lost_sites)
+                  is_stateless, failure_count, exit, is_aborted, is_finished, failure, final_state,
+                  final_message, holder_index, is_idle_spare, pending_reason, is_released, lost_sites)
 };
 
 struct AgentCallbacks {

@@ -72,7 +72,8 @@ std::string AllocationManager::CheckRequest(Share& share, Request& request, Time
   };
   if (request.worker_hosts.empty() || std::ranges::any_of(request.worker_hosts, is_usable))
     request.usable_time = now;
-  // A release signals the workers, and a member or a program's handler would take that for the end of its host.
+  // A release signals the workers, and a member or a program's handler would take that for the end of its
+  // host.
   if (share.is_retired || (demand_.is_draining() && !is_busy)) return "is no longer part of the site";
   if (&request != &share.requests.back() && share.requests.back().start_time) return "has a successor";
   if (!request.start_time && sizer_.IsRefused(request.resources))

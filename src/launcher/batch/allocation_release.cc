@@ -48,7 +48,8 @@ void RunAllocationRelease(const CommandLine& release_command, const std::string&
   }
 }
 
-bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids, Duration timeout) {
+bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids,
+                     Duration timeout) {
   const BatchSystem& commands = GetBatchSystem(system);
   CommandLine list_command = {"sh", "-c", R"(exec "$@" 2>&1)", "sh"};
   AppendWords(list_command, commands.MakeListCommand(job_ids));
@@ -63,10 +64,12 @@ bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::v
   }
   // This fails for those that have ended.
   if (!unlisted_ids.empty()) RunCommand(commands.MakeCancelCommand(unlisted_ids), "", timeout);
-  return listed_ids.empty() || RunCommand(commands.MakeCancelCommand(listed_ids), "", timeout).exit.IsSuccess();
+  return listed_ids.empty() ||
+         RunCommand(commands.MakeCancelCommand(listed_ids), "", timeout).exit.IsSuccess();
 }
 
-void StartPilotRelease(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids) {
+void StartPilotRelease(BatchSystemKind system, const JobNames& names,
+                       const std::vector<std::string>& job_ids) {
   CommandLine arguments = {"--system=" + std::to_string(static_cast<int>(system)), "--prefix=" + names.prefix,
                            "--agent-id=" + std::to_string(names.agent_id)};
   for (const std::string& job_id : job_ids) arguments.push_back("--pilot-job-id=" + job_id);

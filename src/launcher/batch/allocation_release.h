@@ -12,11 +12,14 @@ namespace metacomm {
 void StartAllocationRelease(const CommandLine& release_command, const std::string& job_id);
 // Returns once the controller has answered, or after a day.
 void RunAllocationRelease(const CommandLine& release_command, const std::string& job_id);
-// Cancels the listed pilot jobs that have one of `names`, and `job_ids`, which the list may lack. Returns whether the controller has answered, and
-// has none of them left or has accepted their cancellation. Each command gets `timeout`.
-bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids, Duration timeout);
+// Cancels the listed pilot jobs that have one of `names`, and `job_ids`, which the list may lack. Returns
+// whether the controller has answered, and has none of them left or has accepted their cancellation. Each
+// command gets `timeout`.
+bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids,
+                     Duration timeout);
 // Starts a daemon that calls RunPilotRelease. Logs errors.
-void StartPilotRelease(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids);
+void StartPilotRelease(BatchSystemKind system, const JobNames& names,
+                       const std::vector<std::string>& job_ids);
 // Repeats CancelPilotJobs until it succeeds, for at most a day.
 void RunPilotRelease(BatchSystemKind system, const JobNames& names, const std::vector<std::string>& job_ids);
 

@@ -64,8 +64,9 @@ std::string GetVariable(const Variables& variables, const std::string& name) {
 
 std::string RedirectScriptOutput(const PilotJob& job) {
   const size_t offset = job.script.find('\n') + 1;
-  return job.script.substr(0, offset) + "exec >> " + FormatShellCommand({job.directory + '/' + GetOutputName(job.name)}) +
-         " 2>&1\n" + job.script.substr(offset);
+  return job.script.substr(0, offset) + "exec >> " +
+         FormatShellCommand({job.directory + '/' + GetOutputName(job.name)}) + " 2>&1\n" +
+         job.script.substr(offset);
 }
 
 void AddJobHost(std::vector<JobHost>& hosts, JobHost host) {

@@ -107,7 +107,8 @@ std::vector<std::string> ListLines(std::string_view text);
 std::string MatchLine(std::string_view text, const char* pattern);
 bool HasMatchingOption(const CommandLine& options, const char* pattern);
 std::string GetVariable(const Variables& variables, const std::string& name);
-// For a job whose output path the submit command would refuse. Returns its script, which then opens that file.
+// For a job whose output path the submit command would refuse. Returns its script, which then opens that
+// file.
 std::string RedirectScriptOutput(const PilotJob& job);
 // Adds slots to the host of that name, or appends the host.
 void AddJobHost(std::vector<JobHost>& hosts, JobHost host);

@@ -27,7 +27,9 @@ class GridEngineSystem : public BatchSystem {
                          "-b",   "n",      "-S", "/bin/sh", "-j",      "y"};
     // The colon precedes a path for every host. A comma separates paths, and a dollar sign begins a variable.
     const bool is_plain_path = job.directory.find_first_of(",$") == std::string::npos;
-    AppendWords(words, {"-N", job.name, "-o", is_plain_path ? fmt::format(":{}/{}", job.directory, GetOutputName(job.name)) : "/dev/null"});
+    AppendWords(
+        words, {"-N", job.name, "-o",
+                is_plain_path ? fmt::format(":{}/{}", job.directory, GetOutputName(job.name)) : "/dev/null"});
     const uint32_t slot_count = job.node_count * job.cores_per_node;
     // A range takes as many slots as are free.
     if (slot_count != 1)

@@ -44,7 +44,10 @@ class JobTracker {
 
   // `list_lag` is that of BatchSystem::GetListLag.
   JobTracker(JobNames names, bool has_reason_query, Duration list_lag, Callbacks callbacks)
-      : names_(std::move(names)), has_reason_query_(has_reason_query), list_lag_(list_lag), callbacks_(std::move(callbacks)) {}
+      : names_(std::move(names)),
+        has_reason_query_(has_reason_query),
+        list_lag_(list_lag),
+        callbacks_(std::move(callbacks)) {}
 
   void AddRequest(RequestId id);
   // Its pilot has connected, or has sent a message.

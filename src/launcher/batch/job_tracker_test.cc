@@ -62,11 +62,12 @@ class BatchSimulation {
     command_ = {};
     ++names_.agent_id;
     manager_.emplace(std::vector(kSimulatedShareCount, AllocationPlan{.share = {.worker_count = 1}}), false);
-    tracker_.emplace(
-        names_, true, kDefaultListLag,
-        JobTracker::Callbacks{
-            [this](RequestId id, BatchJobState, const std::string&) { EXPECT_TRUE(requests_.contains(id)); },
-            std::bind_front(&BatchSimulation::HandleTrackedEnd, this), [](RequestId) {}, [](RequestId) { return false; }});
+    tracker_.emplace(names_, true, kDefaultListLag,
+                     JobTracker::Callbacks{[this](RequestId id, BatchJobState, const std::string&) {
+                                             EXPECT_TRUE(requests_.contains(id));
+                                           },
+                                           std::bind_front(&BatchSimulation::HandleTrackedEnd, this),
+                                           [](RequestId) {}, [](RequestId) { return false; }});
   }
 
   void HandleTrackedEnd(RequestId id, bool has_failed, const std::string& message) {

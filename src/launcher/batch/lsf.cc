@@ -27,10 +27,11 @@ class LsfSystem : public BatchSystem {
           words,
           {"-W", std::to_string(std::chrono::ceil<std::chrono::minutes>(*job.config.time_limit).count())});
     }
-    // The default unit and the default method of reservation depend on the site. Some sites apply -M to the sum
-    // over all hosts.
+    // The default unit and the default method of reservation depend on the site. Some sites apply -M to the
+    // sum over all hosts.
     if (const uint64_t size = RoundUpToMebibytes(job.resources.memory_size); size != 0)
-      AppendWords(words, {"-M", fmt::format("{}MB", job.node_count * size), "-R", fmt::format("rusage[mem={}MB/host]", size)});
+      AppendWords(words, {"-M", fmt::format("{}MB", job.node_count * size), "-R",
+                          fmt::format("rusage[mem={}MB/host]", size)});
     if (job.resources.gpu_count != 0)
       AppendWords(words, {"-gpu", fmt::format("num={}:j_exclusive=yes", job.resources.gpu_count)});
     if (!job.excluded_nodes.empty())

@@ -9,8 +9,9 @@ namespace metacomm {
 namespace {
 
 // Only `qstat -f` has whole names, and without ids it would list every user's jobs. qselect finds the jobs of
-// earlier agents, which are not rerunnable, but only at the default server. The status of qstat is that of its last
-// failure, which may concern another job, so each argument must have a record, or be called unknown or finished.
+// earlier agents, which are not rerunnable, but only at the default server. The status of qstat is that of
+// its last failure, which may concern another job, so each argument must have a record, or be called unknown
+// or finished.
 constexpr const char* kPbsListScript = R"sh(
 ids=$(qselect -u "$(id -un)" -r n) || exit
 ids=$(printf '%s\n' $ids "$@" | sort -u)
@@ -24,9 +25,9 @@ done
 printf '%s\n' "$output"
 )sh";
 
-// The cgroups hook confines a job to its chunks, also on an exclusive node. So a chunk gets the processors and
-// the memory that every node has. The arguments are the job's name, its nodes, the rest of a chunk, "mem" or
-// nothing, and the other options.
+// The cgroups hook confines a job to its chunks, also on an exclusive node. So a chunk gets the processors
+// and the memory that every node has. The arguments are the job's name, its nodes, the rest of a chunk, "mem"
+// or nothing, and the other options.
 constexpr const char* kPbsWholeNodeScript = R"sh(
 size=$(pbsnodes -a 2> /dev/null < /dev/null | awk -v with_memory="$4" '
   $1 == "resources_available.ncpus" && $3 > 0 && (!cpus || $3 < cpus) { cpus = $3 + 0 }
@@ -45,14 +46,21 @@ class PbsSystem : public BatchSystem {
   BatchCommand MakeSubmitCommand(const PilotJob& job) const override {
     CommandLine words = {"qsub", "-N", job.name};
     if (job.cores_per_node == 0 && !job.config.is_torque) {
-      words = {"sh", "-c", kPbsWholeNodeScript, "sh", job.name, std::to_string(job.node_count), FormatGpuRequest(job),
+      words = {"sh",
+               "-c",
+               kPbsWholeNodeScript,
+               "sh",
+               job.name,
+               std::to_string(job.node_count),
+               FormatGpuRequest(job),
                DoOptionsSetMemory(job.config.options) ? "" : "mem"};
     }
     // A rerun would only be refused by the agent.
     AppendWords(words, {"-S", "/bin/sh", "-r", "n", "-j", "oe", "-m", "n"});
     // qsub takes only printable ASCII, and a colon follows a host name.
-    const bool is_plain_path = std::ranges::all_of(
-        job.directory, [](unsigned char character) { return character >= ' ' && character <= '~' && character != ':'; });
+    const bool is_plain_path = std::ranges::all_of(job.directory, [](unsigned char character) {
+      return character >= ' ' && character <= '~' && character != ':';
+    });
     AppendWords(words, {"-o", is_plain_path ? job.directory + '/' + GetOutputName(job.name) : "/dev/null"});
     AppendWords(words, job.config.is_torque ? ListTorqueResources(job) : ListResources(job));
     if (job.config.time_limit) {

@@ -91,7 +91,9 @@ bool RequestSizer::SuitsNoClass(const AllocationPlan& plan, const NodeResources&
 }
 
 bool RequestSizer::ExcludesWaitingClass() const {
-  return classes_ && std::ranges::any_of(*classes_, [&](const WaitingClass& needs) { return needs.memory_size > memory_bound_; });
+  return classes_ && std::ranges::any_of(*classes_, [&](const WaitingClass& needs) {
+           return needs.memory_size > memory_bound_;
+         });
 }
 
 void RequestSizer::HandleGrant(const NodeResources& resources) {

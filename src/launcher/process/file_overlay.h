@@ -1,4 +1,6 @@
-// The private view that a replay has of the file system (docs/internals/mpi-protocol.md).
+// The private view that a replay has of the file system (docs/internals/mpi-protocol.md). The rank's own
+// files begin as they were before its first process changed them, and its inputs are as that process has read
+// them.
 #pragma once
 
 #include <filesystem>
@@ -8,18 +10,21 @@
 #include <string>
 #include <vector>
 
+#include "launcher/process/file_history.h"
+
 namespace metacomm {
 
-// The methods throw if a change cannot be kept private, or be applied.
+// The methods throw if a change cannot be kept private, or an input cannot be restored.
 class FileOverlay {
  public:
+  using Path = std::filesystem::path;
   struct Options {
     // Holds the private copies of the files on its file system. Other copies are in a directory of the same
-    // name beside their original.
-    std::filesystem::path private_directory;
-    std::vector<std::filesystem::path> exempt_directories;
+    // name beside their original, if that can be created.
+    Path private_directory;
+    std::vector<Path> exempt_directories;
     // New files below the first are real, unless they are below the second.
-    std::filesystem::path temporary_directory, working_directory;
+    Path temporary_directory, working_directory;
   };
   // What a system call does to a path. Those up to kChangeStatus follow a link at its end.
   enum class Access : uint8_t {
@@ -34,56 +39,71 @@ class FileOverlay {
     kSetEntry,  // Removes it, or creates or replaces it by a link or a rename.
     kCreateDirectory,
   };
-  // What is applied at the end, besides the replaced files that are still open for writing.
-  enum class Scope : uint8_t { kOpenFiles, kMissingFiles, kAllChanges };
-  struct OpenFiles {
-    std::set<std::string> written_paths;
-    std::set<std::string> fixed_paths;  // Those of them that their process cannot open again.
+  struct Copy {
+    Path path;  // Nothing is there if the replay has removed the file.
+    // It has what this rank alone would have made of the file. Otherwise it began as a copy of today's file.
+    bool is_exact = false;
+    bool is_appended = false;         // It was opened with O_APPEND.
+    std::optional<bool> is_extended;  // Whether the first write began at its end.
+    uint64_t rewritten_size = 0;      // Of its start, which the replay has written without a gap.
+    FileVersion initial_version;
   };
 
-  explicit FileOverlay(Options options) : options_(std::move(options)) {}
+  // `history` is that of the dead processes.
+  FileOverlay(Options options, const FileHistory& history);
   FileOverlay(const FileOverlay&) = delete;
   FileOverlay& operator=(const FileOverlay&) = delete;
   // Removes the private copies.
   ~FileOverlay();
 
   // Returns the path that the call must use instead of the absolute `path`, if any.
-  std::optional<std::filesystem::path> RedirectPath(const std::filesystem::path& path, Access access);
-  std::filesystem::path ResolveLinks(const std::filesystem::path& path, bool follows_last_link) const;
+  std::optional<Path> RedirectPath(const Path& path, Access access);
+  // Precede RedirectPath, for an open for reading, and for a call that fails if `path` exists. The latter
+  // returns a path to use instead, if the call must succeed although the real file stays.
+  void RestoreInput(const Path& path, uint64_t event_count, bool is_read_only);
+  std::optional<Path> PrepareExclusiveCreation(const Path& path, Access access, uint64_t event_count);
+  // Follows RedirectPath for both paths of a rename.
+  void RecordRename(const Path& source, const Path& target);
   // Whether `source` is a directory that the replay has created. Its rename needs no redirection.
-  bool RenameOwnDirectory(const std::filesystem::path& source, const std::filesystem::path& target);
-  // Whether writes to the file at `path` must be suppressed. The first of them are kept for kAllChanges.
-  bool IsAppended(const std::filesystem::path& path) const { return appended_texts_.contains(path); }
-  bool has_appended_file() const { return !appended_texts_.empty(); }
-  void KeepAppendedText(const std::filesystem::path& path, std::string_view text);
-  // Precedes a read or write of the open file at `path`.
-  void RecordDescriptorUse(const std::filesystem::path& path, bool is_write);
-  bool has_unused_copy() const { return !unused_copies_.empty(); }
-  // Returns the other copies, by their originals, unless they derive from the contents of those.
-  std::map<std::filesystem::path, std::filesystem::path> ApplyChanges(Scope scope,
-                                                                      const OpenFiles& open_files);
+  bool RenameOwnDirectory(const Path& source, const Path& target);
+  // These precede a call for the descriptor of a copy, or of any file for RecordRead.
+  void RecordWrite(const Path& copy_path, uint64_t offset, uint64_t size);
+  void RecordTruncation(const Path& copy_path, uint64_t size);
+  void RecordRead(const Path& path) const;
+  bool has_lost_input() const { return !lost_inputs_.empty(); }
+
+  Path ResolveLinks(const Path& path, bool follows_last_link) const;
+  // Whether the replay changes the real file.
+  bool IsExempt(const Path& path) const;
+  // Returns the names in the view of a directory, with their paths, unless they are those of the real one.
+  std::optional<std::vector<std::pair<std::string, Path>>> ListDirectory(const Path& directory) const;
+  // Returns null unless `copy_path` is that of a copy.
+  const Path* FindOriginal(const Path& copy_path) const;
+  // Returns the exact copy of a file that only this rank has changed, and makes it if the replay has not used
+  // it.
+  const Copy* FindExactCopy(const Path& original);
+  const std::map<Path, Copy>& copies() const {
+    return copies_;
+  }  // By the original's path, which has no links.
 
  private:
-  struct Copy {
-    std::filesystem::path path;  // Nothing is there if the replay has removed the file.
-    // Set while the copy has only been updated in place: the original's time of modification.
-    std::optional<std::filesystem::file_time_type> original_time;
-  };
-
-  bool IsExempt(const std::filesystem::path& path) const;
+  // Whether the view has the file as it was before the rank's first change.
+  bool HasKnownBase(const Path& original) const;
   // Returns `original` or the path of its copy.
-  std::filesystem::path SelectPath(const std::filesystem::path& original, Access access);
-  Copy CreateCopy(const std::filesystem::path& path, Access access);
+  Path SelectPath(const Path& original, Access access);
+  // The path of the new copy has no file yet.
+  Copy& AddCopy(const Path& original);
+  void CreateCopy(const Path& original, Access access);
 
   const Options options_;
-  std::map<std::filesystem::path, Copy> copies_;  // By the original's path, which has no links.
-  std::map<std::filesystem::path, std::string> appended_texts_;
-  // Of the copies that were made for an update: those that were neither read nor written, and those that were
-  // written first, as Fortran does with a file that it replaces.
-  std::set<std::filesystem::path> unused_copies_, rewritten_copies_;
-  std::set<std::filesystem::path> private_directories_;
-  std::set<std::filesystem::path>
-      own_paths_;  // The replay has really created these, and all that is below them.
+  const FileHistory& history_;
+  std::map<Path, Copy> copies_;
+  std::map<Path, Path> originals_;                                      // By the path of the copy.
+  std::map<std::string, std::multiset<uint64_t>> exclusive_creations_;  // Those that are yet to be repeated.
+  std::map<Path, size_t> restored_input_counts_;
+  std::set<Path> lost_inputs_;  // The versions that the dead process has opened are gone.
+  std::set<Path> private_directories_;
+  std::set<Path> own_paths_;  // The replay has really created these, and all that is below them.
 };
 
 }  // namespace metacomm

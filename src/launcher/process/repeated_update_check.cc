@@ -1,31 +1,33 @@
 #include "launcher/process/repeated_update_check.h"
 
 #include "base/error.h"
-#include "ensemble/identity/fingerprint.h"
-#include "ensemble/observer/host_files.h"
 
 namespace metacomm {
+namespace {
+
+[[noreturn]] void ThrowRepeatedUpdate(const std::filesystem::path& path) {
+  throw Error(ErrorCode::kSystem, "it reads and changes " + path.string() +
+                                      ", which its dead process may have changed for the same task");
+}
+
+}  // namespace
 
 void RepeatedUpdateCheck::RecordUse(const std::filesystem::path& path, Use use) {
-  if (const auto copy = copies_.extract(path)) {
-    has_read_change_[path] = false;
-    if (use < Use::kWrite && ComputeFileChecksum(path) != ComputeFileChecksum(copy.mapped()))
-      first_uses_.emplace(path, use);
-    return;
-  }
-  const auto [entry, is_first_use] = has_read_change_.try_emplace(path);
-  if (is_first_use && use == Use::kRead) {
-    const FileState file = ReadFileState(path, true);
-    entry->second = file.type == FileState::Type::kRegular && file.change_time > launch_time_ &&
-                    file.change_time <= restart_time_;
-  }
-  const auto first_use = first_uses_.find(path);
-  if (first_use == first_uses_.end() ? entry->second && use == Use::kReplace
-                                     : (first_use->second == Use::kRead) != (use == Use::kRead)) {
-    throw Error(ErrorCode::kSystem, "it reads and changes " + path.string() +
-                                        ", which its dead process may have changed for the same task");
-  }
-  if (use >= Use::kWrite) first_uses_.erase(path);
+  const auto [entry, is_first_use] = files_.try_emplace(path, UsedFile{use});
+  auto& [first_use, suspicion] = entry->second;
+  if (is_first_use && use < Use::kWrite) suspicion = find_suspicion_(path);
+  if ((suspicion.is_changed && (first_use == Use::kRead) != (use == Use::kRead)) ||
+      (suspicion.is_replaced && first_use == Use::kRead && use == Use::kReplace))
+    ThrowRepeatedUpdate(path);
+  if (use >= Use::kWrite) suspicion.is_changed = false;
+}
+
+void RepeatedUpdateCheck::RecordOverwrite(const std::filesystem::path& path, uint64_t offset,
+                                          uint64_t checksum) {
+  const auto entry = files_.find(path);
+  if (entry == files_.end()) return;
+  const auto overwrite = entry->second.suspicion.overwrites.extract(offset);
+  if (overwrite && overwrite.mapped() != checksum) ThrowRepeatedUpdate(path);
 }
 
 }  // namespace metacomm

@@ -1,15 +1,14 @@
-// After its last logged event, a dead worker may have updated a file that holds its state. The next process
-// repeats that work on the real file, and would apply the update twice.
+// After its last logged event, a dead worker may have updated a file that holds its state. If that change
+// cannot be undone, the next process would apply the update twice.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
-
-#include "base/clock.h"
 
 namespace metacomm {
 
-// Follows a restarted worker from the end of its replay to its first new output.
+// Follows a restarted worker from the end of its replay until it has passed the point of the death.
 class RepeatedUpdateCheck {
  public:
   enum class Use : uint8_t {
@@ -18,24 +17,29 @@ class RepeatedUpdateCheck {
     kWrite,    // Before any read, it makes the earlier contents irrelevant.
     kReplace,  // A write of the whole file.
   };
+  // What the dead process may have done to a file after its last event.
+  struct Suspicion {
+    bool is_changed = false;   // So any change of it may be a repetition.
+    bool is_replaced = false;  // So a replacement may be one. Other ranks may update their parts in place.
+    std::map<uint64_t, uint64_t> overwrites;  // The checksums of its first writes in place, by their offsets.
+  };
 
-  // `copies` has, by its real path, each file as the replay has left it. A removed file has no copy there.
-  // The dead processes have run between the two times, which count from the Unix epoch.
-  RepeatedUpdateCheck(std::map<std::filesystem::path, std::filesystem::path> copies, Duration launch_time,
-                      Duration restart_time)
-      : copies_(std::move(copies)), launch_time_(launch_time), restart_time_(restart_time) {}
+  // `find_suspicion` is called before the first use of each file.
+  explicit RepeatedUpdateCheck(std::function<Suspicion(const std::filesystem::path&)> find_suspicion)
+      : find_suspicion_(std::move(find_suspicion)) {}
 
-  // Precedes the system call. Throws once a file that differs from its copy is both read and changed. A file
-  // without a copy may be shared with other ranks, which update their parts in place. It counts if it has
-  // changed between the two times, and is read and then replaced.
+  // Both precede the system call, and throw once a suspected file is read and changed.
   void RecordUse(const std::filesystem::path& path, Use use);
+  void RecordOverwrite(const std::filesystem::path& path, uint64_t offset, uint64_t checksum);
 
  private:
-  std::map<std::filesystem::path, std::filesystem::path> copies_;  // Of the files without a use.
-  std::map<std::filesystem::path, Use> first_uses_;                // Of those that differed.
-  // For the other files that were used: whether the first use has read what a dead process may have written.
-  std::map<std::filesystem::path, bool> has_read_change_;
-  const Duration launch_time_, restart_time_;
+  struct UsedFile {
+    Use first_use = Use::kRead;
+    Suspicion suspicion;
+  };
+
+  std::function<Suspicion(const std::filesystem::path&)> find_suspicion_;
+  std::map<std::filesystem::path, UsedFile> files_;
 };
 
 }  // namespace metacomm

@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
+#include <sched.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
-#include <fstream>
 
+#include "base/files/file_system.h"
 #include "base/system/executable.h"
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
@@ -20,100 +20,16 @@
 #include "ensemble/observer/registers.h"
 #include "ensemble/observer/tracer_process.h"
 #include "launcher/config/host.h"
-#include "launcher/process/file_overlay.h"
-#include "launcher/process/repeated_update_check.h"
-#include "mpi/reissue/replay_files.h"
+#include "launcher/process/rank_files.h"
 #include "wire/process_record.h"
+#include "wire/rank_tracing.h"
 
 namespace metacomm {
 namespace {
 
-using Access = FileOverlay::Access;
-using Use = RepeatedUpdateCheck::Use;
-
-// The calls with a path at which the observer does not stop.
-constexpr std::pair<FilteredCall, Access> kOtherPathCalls[] = {
-    {{SYS_readlinkat, Operation::kReadStatus, 1, true}, Access::kReadLink},
-    {{SYS_fchmodat, Operation::kReadStatus, 1, true}, Access::kChangeStatus},
-    {{SYS_fchownat, Operation::kReadStatus, 1, true}, Access::kChangeStatus},
-    {{SYS_utimensat, Operation::kReadStatus, 1, true}, Access::kChangeStatus},
-#ifdef SYS_open
-    {{SYS_readlink, Operation::kReadStatus}, Access::kReadLink},
-    {{SYS_chmod, Operation::kReadStatus}, Access::kChangeStatus},
-    {{SYS_chown, Operation::kReadStatus}, Access::kChangeStatus},
-    {{SYS_utime, Operation::kReadStatus}, Access::kChangeStatus},
-    {{SYS_utimes, Operation::kReadStatus}, Access::kChangeStatus},
-#endif
-};
-
-Access GetOpenAccess(uint64_t flags) {
-  if ((flags & O_DIRECTORY) != 0 || ((flags & O_ACCMODE) == O_RDONLY && (flags & O_CREAT) == 0))
-    return (flags & O_NOFOLLOW) != 0 ? Access::kReadLink : Access::kRead;
-  return (flags & O_TRUNC) != 0    ? Access::kReplace
-         : (flags & O_APPEND) != 0 ? Access::kAppend
-                                   : Access::kUpdate;
-}
-
-// Returns what the call does to each of its paths.
-std::vector<Access> ListAccesses(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call) {
-  const uint64_t next_argument = stop.arguments.at(call.argument_index + 1);
-  uint64_t flags = 0;
-  switch (call.operation) {
-    case Operation::kOpen:
-      return {GetOpenAccess(next_argument)};
-    case Operation::kOpenWithStructure:
-      ReadTraceeMemory(thread_id, next_argument, &flags, sizeof flags);
-      return {GetOpenAccess(flags)};
-    case Operation::kTruncate:
-#ifdef SYS_creat
-      if (call.number == SYS_creat) return {Access::kReplace};
-#endif
-      return {Access::kTruncate};
-    case Operation::kExecute:
-    case Operation::kChangeDirectory:
-      return {Access::kRead};
-    case Operation::kReadStatus:
-      return {FollowsLink(stop) ? Access::kRead : Access::kReadLink};
-    case Operation::kRename:
-    case Operation::kLink:
-      return {Access::kRenameSource, Access::kSetEntry};
-    case Operation::kRemove:
-    case Operation::kSymbolicLink:
-      return {Access::kSetEntry};
-    case Operation::kCreateDirectory:
-      return {Access::kCreateDirectory};
-    default:
-      return {};
-  }
-}
-
-// Returns the bytes of a write, and none for a truncation.
-std::string ReadWrittenText(pid_t thread_id, const SystemCallStop& stop) {
-  const bool is_vector = stop.number_or_result == SYS_writev || stop.number_or_result == SYS_pwritev;
-  if (!is_vector && stop.number_or_result != SYS_write && stop.number_or_result != SYS_pwrite64) return "";
-  std::vector<std::array<uintptr_t, 2>> parts = {
-      {static_cast<uintptr_t>(stop.arguments[1]), static_cast<uintptr_t>(stop.arguments[2])}};
-  if (is_vector) {
-    parts.resize(std::min<uint64_t>(stop.arguments[2], UIO_MAXIOV));
-    ReadTraceeMemory(thread_id, stop.arguments[1], parts.data(), parts.size() * sizeof(iovec));
-  }
-  std::string text;
-  for (const auto [address, size] : parts) {
-    text.resize(text.size() + size);
-    ReadTraceeMemory(thread_id, address, text.data() + text.size() - size, size);
-  }
-  return text;
-}
-
-std::set<std::string> ListSharedWritableMappings(pid_t pid) {
-  std::set<std::string> paths;
-  std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
-  for (std::string line; std::getline(mappings, line);) {
-    const size_t offset = line.find('/');
-    if (offset != std::string::npos && line.find(" rw-s ") < offset) paths.insert(line.substr(offset));
-  }
-  return paths;
-}
+// The tracer of a dead process needs a moment to store its history, unless it is stopped.
+constexpr Duration kHistoryLockTimeout = 5s;
+constexpr intptr_t kSeccompOption = 1 << kSeccompEvent;  // PTRACE_O_TRACESECCOMP.
 
 FileOverlay::Options MakeOverlayOptions() {
   namespace fs = std::filesystem;
@@ -134,28 +50,78 @@ FileOverlay::Options MakeOverlayOptions() {
   return options;
 }
 
-// Since the Unix epoch. It is 0 after a manual start.
-Duration ReadLaunchTime() {
-  return std::chrono::microseconds(
-      ParseNumber<uint64_t>(GetEnvironmentVariable("METACOMM_LAUNCH")).value_or(0));
-}
+// Passes the FileHistory from the tracer of a dead process to that of the next one on the same host. A tracer
+// that is killed leaves none.
+class HistoryFile {
+ public:
+  explicit HistoryFile(const Path& directory)
+      : path_(directory / ("file-history@" + GetEnvironmentVariable("METACOMM_HOST"))),
+        lock_(open((path_ + ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+
+  // Sets `is_restart` if this launch has stored one, of which a new agent does not know.
+  FileHistory TakeHistory(bool& is_restart) {
+    const TimePoint deadline = GetMonotonicTime() + kHistoryLockTimeout;
+    while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+           GetMonotonicTime() < deadline)
+      usleep(10'000);
+    // It is the time of the launch in microseconds since the Unix epoch, and 0 after a manual start.
+    const uint64_t launch_id = ParseNumber<uint64_t>(GetEnvironmentVariable("METACOMM_LAUNCH")).value_or(0);
+    FileHistory history;
+    history.launch_id = launch_id;
+    history.is_complete = !is_restart;
+    try {
+      auto stored = Deserialize<FileHistory>(SharedBytes(ToBytes(ReadFile(path_))));
+      if (stored.launch_id == launch_id && (is_restart || launch_id != 0)) {
+        history = std::move(stored);
+        is_restart = true;
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the history is then incomplete.
+    }
+    unlink(path_.c_str());
+    return history;
+  }
+
+  void StoreHistory(const FileHistory& history) const {
+    try {
+      ReplaceFile(path_, AsText(Serialize(history)), {.is_durable = false, .is_private = true});
+    } catch (const Error& error) {
+      LogMessage(error.what());
+    }
+  }
+
+ private:
+  static Bytes ToBytes(const std::string& text) { return {text.begin(), text.end()}; }
+
+  const std::string path_;
+  const FileDescriptor lock_;
+};
 
 class ReplayTracer {
  public:
-  bool has_replay_ended() const { return update_check_.has_value(); }
+  ReplayTracer(pid_t command_id, ProcessRecord& record, RankFiles& files)
+      : command_id_(command_id), record_(record), files_(files) {}
 
-  // Returns when no tracee is left.
-  void TraceCalls() {
+  // Returns when no tracee is left, or when the rank has died: then, whether it was killed. The exit of the
+  // tracer kills the remaining tracees.
+  std::optional<bool> TraceCalls() {
     for (int status = 0;;) {
       const pid_t thread_id = waitpid(-1, &status, __WALL);
-      if (thread_id < 0 && errno != EINTR) return;
+      if (thread_id < 0 && errno != EINTR) return std::nullopt;
       if (thread_id < 0) continue;
+      // An ensemble's worker needs its own tracer, and the agent now knows that it is one.
+      if (record_.GetMode() == ProcessMode::kEnsemble) {
+        record_.SetExitReason(ExitReason::kRestart);
+        return std::nullopt;
+      }
+      files_.SetEventCounts(record_.GetEventCounts());
       if (WIFSTOPPED(status)) {
         HandleStop(thread_id, status);
-      } else {
-        threads_.erase(thread_id);
+      } else if (HandleExit(thread_id, status)) {
+        for (const auto& [other_id, thread] : threads_) files_.EndCall(other_id, thread.plan, std::nullopt);
+        return was_killed_;
       }
-      if (end_ && std::ranges::none_of(threads_, [](const auto& entry) { return entry.second.is_altered(); }))
+      if (end_ &&
+          std::ranges::none_of(threads_, [](const auto& entry) { return entry.second.plan.IsAltered(); }))
         EndReplay();
     }
   }
@@ -164,28 +130,47 @@ class ReplayTracer {
   struct Thread {
     PathRedirection redirection;
     InterruptedCall interrupted_call;
-    // Of a suppressed write: its descriptor and its result.
-    std::optional<std::pair<uint64_t, int64_t>> suppressed_write;
+    CallPlan plan;
+    uint64_t first_argument = 0;
     bool is_in_call = false;
-
-    bool is_altered() const { return redirection.is_active() || suppressed_write; }
+    bool has_filter = false;
+    bool is_internal = false;
+    bool is_released = false;  // It is detached at its next stop.
   };
   struct End {
     pid_t thread_id;  // It stays stopped.
-    FileOverlay::Scope scope;
+    bool has_moved;
   };
 
-  // After the replay and its check, each thread is detached at its next stop.
+  // Returns whether the rank has died.
+  bool HandleExit(pid_t thread_id, int status) {
+    if (auto thread = threads_.extract(thread_id))
+      files_.EndCall(thread_id, thread.mapped().plan, std::nullopt);
+    if (end_ && end_->thread_id == thread_id) end_.reset();
+    if (thread_id == rank_id_ || (thread_id == command_id_ && rank_id_ == 0))
+      was_killed_ = WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
+    if (thread_id != command_id_ || record_.IsFinished()) return false;
+    was_killed_ |= WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+    return status != 0 || record_.GetMode() == ProcessMode::kMpi;
+  }
+
   void ContinueThread(pid_t thread_id, int signal_number = 0) {
-    const bool stays_traced = overlay_ || threads_[thread_id].interrupted_call.is_writing();
-    ptrace(stays_traced ? PTRACE_SYSCALL : PTRACE_DETACH, thread_id, nullptr, intptr_t{signal_number});
+    const Thread& thread = threads_[thread_id];
+    const bool stays_traced = !thread.is_released || thread.interrupted_call.is_writing();
+    const bool needs_call_stop =
+        thread.is_in_call || thread.interrupted_call.is_writing() ||
+        (!thread.is_internal && (!thread.has_filter || !are_filters_complete_ || files_.NeedsAllCalls()));
+    ptrace(!stays_traced     ? PTRACE_DETACH
+           : needs_call_stop ? PTRACE_SYSCALL
+                             : PTRACE_CONT,
+           thread_id, nullptr, intptr_t{signal_number});
     if (!stays_traced) threads_.erase(thread_id);
   }
 
   void HandleStop(pid_t thread_id, int status) {
     Thread& thread = threads_[thread_id];
     const int signal_number = WSTOPSIG(status), event = status >> 16;
-    if (event == kGroupStopEvent && signal_number != SIGTRAP && overlay_) {
+    if (event == kGroupStopEvent && signal_number != SIGTRAP) {
       ptrace(PTRACE_LISTEN, thread_id, nullptr, nullptr);
       return;
     }
@@ -195,213 +180,165 @@ class ReplayTracer {
       threads_.erase(static_cast<pid_t>(former_id));
       threads_[thread_id] = {.is_in_call = true};
     }
-    if (event != 0) return ContinueThread(thread_id);
-    if (signal_number != kSystemCallSignal) {
+    const bool is_filter_stop = event == kSeccompEvent;
+    thread.has_filter |= is_filter_stop;
+    // The stop of the filter follows that at the call's entry.
+    if (event != 0 && (!is_filter_stop || thread.is_in_call || thread.is_internal))
+      return ContinueThread(thread_id);
+    if (!is_filter_stop && signal_number != kSystemCallSignal) {
       thread.interrupted_call.HandleSignal(thread_id, signal_number, true);
       return ContinueThread(thread_id, signal_number);
     }
     using Phase = SystemCallStop::Phase;
-    const SystemCallStop stop =
-        ReadSystemCallStop(thread_id, thread.is_in_call ? Phase::kExit : Phase::kEntry);
-    thread.is_in_call = stop.phase == Phase::kEntry;
+    const SystemCallStop stop = ReadSystemCallStop(thread_id, is_filter_stop      ? Phase::kFilter
+                                                              : thread.is_in_call ? Phase::kExit
+                                                                                  : Phase::kEntry);
+    if (stop.phase == Phase::kNone) return;  // It was killed.
+    thread.is_in_call = stop.phase != Phase::kExit;
     if (!thread.is_in_call) {
       thread.interrupted_call.HandleCallExit(thread_id);
-      EndCall(thread_id, thread);
+      EndCall(thread_id, thread, static_cast<int64_t>(stop.number_or_result));
     } else {
       thread.interrupted_call.HandleCallEntry(stop);
-      if (overlay_) BeginCall(thread_id, thread, stop);
+      BeginCall(thread_id, thread, stop);
     }
     if (!end_ || end_->thread_id != thread_id) ContinueThread(thread_id);
   }
 
+  // For a thread that cannot do its work while it is traced.
+  void ReleaseThread(pid_t thread_id, Thread& thread, std::string_view cause) {
+    if (files_.is_replaying())
+      throw Error(ErrorCode::kSystem,
+                  fmt::format("{} {}", ReadProcessLink(thread_id, "exe").string(), cause));
+    files_.MarkHistoryIncomplete();
+    // Without a tracer, each filtered call would fail.
+    thread.is_released =
+        !has_filtered_thread_ || ProcessFile(thread_id, "status").GetNumber("Seccomp", 10) == 0;
+    if (thread.is_released || std::exchange(has_warned_of_release_, true)) return;
+    fmt::print(stderr, "metacomm: {} {}, and is traced for [mpi_reissue]; if it fails, set observe = false\n",
+               ReadProcessLink(thread_id, "exe").string(), cause);
+  }
+
   void BeginCall(pid_t thread_id, Thread& thread, const SystemCallStop& stop) {
     if (stop.architecture != Registers::GetNativeArchitecture())
-      throw Error(ErrorCode::kSystem,
-                  ReadProcessLink(thread_id, "exe").string() + " has another architecture");
-    const auto descriptor = static_cast<int>(stop.arguments[0]);
-    if (update_check_ || overlay_->has_unused_copy()) RecordDescriptorUse(thread_id, stop);
-    if (!update_check_ && overlay_->has_appended_file() &&
-        FindDescriptorUse(stop, descriptor) == DescriptorUse::kWrite)
-      return SuppressAppend(thread_id, thread, stop);
-    const FilteredCall* call = FindFilteredCall(stop);
-    std::vector<Access> accesses;
-    if (call != nullptr) accesses = ListAccesses(thread_id, stop, *call);
-    for (const auto& [other_call, access] : kOtherPathCalls) {
-      if (std::cmp_not_equal(other_call.number, stop.number_or_result)) continue;
-      call = &other_call;
-      accesses = {access};
+      return ReleaseThread(thread_id, thread, "has another architecture");
+    const FilteredCall* call = files_.is_replaying() ? nullptr : FindFilteredCall(stop);
+    if (call != nullptr &&
+        (call->operation == Operation::kTrace ||
+         (call->operation == Operation::kClone && (stop.arguments[0] & CLONE_UNTRACED) != 0)))
+      return ReleaseThread(thread_id, thread, "is a debugger or a sanitizer");
+    const std::optional<PathCall> path_call = DecodePathCall(thread_id, stop);
+    if (path_call && path_call->paths[0].starts_with(kTracerNoticePrefix))
+      return HandleNotice(thread_id, thread, path_call->paths[0].substr(kTracerNoticePrefix.size()));
+    if (call != nullptr && path_call && call->operation == Operation::kExecute &&
+        IsPrivilegedProgram(path_call->paths[0]))
+      return ReleaseThread(thread_id, thread, "starts a setuid program");
+    thread.plan = files_.BeginCall(thread_id, stop, path_call);
+    for (const auto& [index, path] : thread.plan.redirected_paths) {
+      if (!thread.redirection.Begin(thread_id, index, path) && errno != ESRCH)
+        throw Error(ErrorCode::kSystem, "a call cannot be redirected to " + path);
     }
-    std::vector<std::string> paths;
-    paths.reserve(accesses.size());
-    for (size_t index = 0; index < accesses.size(); ++index)
-      paths.push_back(ReadPathArgument(thread_id, stop, *call, index));
-    if (update_check_ && !paths.empty()) return RecordPathUses(stop, *call, paths, accesses);
-    if (paths.empty() || RequestEnd(thread_id, paths[0]) ||
-        (call->operation == Operation::kRename && overlay_->RenameOwnDirectory(paths[0], paths[1])))
-      return;
-    for (size_t index = 0; index < paths.size(); ++index) {
-      const auto path =
-          paths[index].empty() ? std::nullopt : overlay_->RedirectPath(paths[index], accesses[index]);
-      if (path && !thread.redirection.Begin(thread_id, call->GetPathArgumentIndex(index), *path) &&
-          errno != ESRCH)
-        throw Error(ErrorCode::kSystem, "a call with the path " + paths[index] + " cannot be redirected");
-    }
-  }
-
-  void RecordDescriptorUse(pid_t thread_id, const SystemCallStop& stop) {
-    for (const uint64_t argument : {stop.arguments[0], stop.arguments[4]}) {  // mmap has the latter.
-      const auto descriptor = static_cast<int>(argument);
-      const DescriptorUse use = FindDescriptorUse(stop, descriptor);
-      const bool is_write = use == DescriptorUse::kWrite;
-      if (!is_write && use != DescriptorUse::kRead && use != DescriptorUse::kMap) continue;
-      const Path path = ReadProcessLink(thread_id, fmt::format("fd/{}", descriptor));
-      if (!update_check_) return overlay_->RecordDescriptorUse(path, is_write);
-      if (!is_write) return update_check_->RecordUse(path, Use::kRead);
-      if (appended_paths_.contains(path)) return update_check_->RecordUse(path, Use::kAppend);
-      return update_check_->RecordUse(path,
-                                      CompletesRewrite(thread_id, stop, path) ? Use::kReplace : Use::kWrite);
-    }
-  }
-
-  // Whether the call truncates the file, or ends a series of writes from its start to its end.
-  bool CompletesRewrite(pid_t thread_id, const SystemCallStop& stop, const Path& path) {
-    const FilteredCall* call = FindFilteredCall(stop);
-    if (call != nullptr && call->operation == Operation::kTruncateDescriptor) return true;
-    if (stop.number_or_result != SYS_write && stop.number_or_result != SYS_writev) return false;
-    const uint64_t offset =
-        ProcessFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(stop.arguments[0])))
-            .GetNumber("pos", 10);
-    uint64_t& rewritten_size = rewritten_sizes_[path];
-    if (offset > rewritten_size) return false;
-    rewritten_size = offset + (stop.number_or_result == SYS_write ? stop.arguments[2]
-                                                                  : ReadWrittenText(thread_id, stop).size());
-    std::error_code ignored;
-    return rewritten_size >= std::filesystem::file_size(path, ignored);
-  }
-
-  void RecordPathUses(const SystemCallStop& stop, const FilteredCall& call,
-                      const std::vector<std::string>& paths, const std::vector<Access>& accesses) {
-    if (paths[0] == mpi::kNewOutputPath) return EndTracing();
-    const Operation operation = call.operation;
-    // cp opens its target with these flags, to test for a directory.
-    const bool is_open = operation == Operation::kOpen &&
-                         (stop.arguments.at(call.argument_index + 1) & (O_PATH | O_DIRECTORY)) == 0;
-    for (size_t index = 0; index < paths.size(); ++index) {
-      const Access access = accesses[index];
-      const Path path = overlay_->ResolveLinks(paths[index], access <= Access::kChangeStatus);
-      if (access == Access::kAppend) appended_paths_.insert(path);
-      if (access == Access::kRenameSource ||
-          (is_open && (access == Access::kRead || access == Access::kReadLink)))
-        update_check_->RecordUse(path, Use::kRead);
-      std::error_code ignored;
-      const bool is_created =
-          (access == Access::kUpdate || access == Access::kAppend) && !std::filesystem::exists(path, ignored);
-      if (access == Access::kReplace || (access == Access::kSetEntry && operation == Operation::kRename)) {
-        update_check_->RecordUse(path, Use::kReplace);
-      } else if (is_created || access == Access::kSetEntry ||
-                 (access == Access::kRenameSource && operation == Operation::kRename)) {
-        update_check_->RecordUse(path, Use::kWrite);
-      }
-    }
-  }
-
-  // The call fails for its descriptor, and EndCall gives it the result of a success.
-  void SuppressAppend(pid_t thread_id, Thread& thread, const SystemCallStop& stop) {
-    const Path path = ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(stop.arguments[0])));
-    if (!overlay_->IsAppended(path)) return;
-    std::optional<Registers> registers = Registers::ReadFromThread(thread_id);
+    // The call fails for its descriptor, and EndCall gives it its result.
+    std::optional<Registers> registers =
+        thread.plan.result ? Registers::ReadFromThread(thread_id) : std::nullopt;
     if (!registers) return;
-    const std::string text = ReadWrittenText(thread_id, stop);
-    overlay_->KeepAppendedText(path, text);
-    thread.suppressed_write = {stop.arguments[0], text.size()};
+    thread.first_argument = stop.arguments[0];
     registers->SetArgument(0, INT32_MAX);
     registers->WriteToThread();
   }
 
-  static void EndCall(pid_t thread_id, Thread& thread) {
+  void EndCall(pid_t thread_id, Thread& thread, int64_t result) {
     thread.redirection.End(thread_id);
-    const auto write = std::exchange(thread.suppressed_write, std::nullopt);
-    std::optional<Registers> registers = write ? Registers::ReadFromThread(thread_id) : std::nullopt;
-    if (!registers) return;
-    registers->RestoreArgument(0, write->first);
-    registers->SetResult(write->second);
+    const CallPlan plan = std::exchange(thread.plan, {});
+    files_.EndCall(thread_id, plan, result);
+    std::optional<Registers> registers = plan.result ? Registers::ReadFromThread(thread_id) : std::nullopt;
+    if (!registers || !plan.result) return;
+    registers->RestoreArgument(0, thread.first_argument);
+    registers->SetResult(*plan.result);
     registers->WriteToThread();
   }
 
-  bool RequestEnd(pid_t thread_id, const std::string& path) {
-    using enum FileOverlay::Scope;
-    for (const auto& [end_path, scope] : {std::pair(mpi::kReplayEndPath, kOpenFiles),
-                                          {mpi::kMovedReplayEndPath, kMissingFiles},
-                                          {mpi::kEmptyReplayEndPath, kAllChanges}}) {
-      if (path == end_path) end_ = {thread_id, scope};
+  void HandleNotice(pid_t thread_id, Thread& thread, const std::string& notice) {
+    if (rank_id_ == 0) rank_id_ = static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
+    const uint64_t number = notice.empty() ? 0 : ParseNumber<uint64_t>(notice.substr(1)).value_or(0);
+    switch (static_cast<TracerNotice>(notice[0])) {
+      case TracerNotice::kFilter:
+        has_filtered_thread_ = true;
+        are_filters_complete_ = number != 0;
+        return;
+      case TracerNotice::kReplayEnd:
+        end_ = {thread_id, number != 0};
+        return;
+      case TracerNotice::kFreshInput:
+        return files_.EndUpdateCheck();
+      case TracerNotice::kUnknownPast:
+        if (!files_.is_replaying()) files_.MarkHistoryIncomplete();
+        return;
+      case TracerNotice::kInternalThread:
+        thread.is_internal = true;
     }
-    return end_ && end_->thread_id == thread_id;
   }
 
   void EndReplay() {
-    const auto [rank_thread_id, scope] = *std::exchange(end_, std::nullopt);
-    FileOverlay::OpenFiles files;
-    // The rank opens its own files again. Its children may only have inherited them.
-    const std::set<std::string> rank_paths = ListFilesOpenForWriting(rank_thread_id);
-    for (const auto& [thread_id, thread] : threads_) {
-      for (const std::string& path : ListFilesOpenForWriting(thread_id)) {
-        files.written_paths.insert(path);
-        if (!rank_paths.contains(path)) files.fixed_paths.insert(path);
-      }
-      for (const std::string& path : ListSharedWritableMappings(thread_id)) {
-        files.written_paths.insert(path);
-        files.fixed_paths.insert(path);
-      }
-    }
-    update_check_.emplace(overlay_->ApplyChanges(scope, files), ReadLaunchTime(), start_time_);
+    const auto [rank_thread_id, has_moved] = *std::exchange(end_, std::nullopt);
+    std::vector<pid_t> thread_ids;
+    thread_ids.reserve(threads_.size());
+    for (const auto& [thread_id, thread] : threads_) thread_ids.push_back(thread_id);
+    files_.EndReplay(rank_thread_id, thread_ids, has_moved);
     ContinueThread(rank_thread_id);
   }
 
-  void EndTracing() {
-    update_check_.reset();
-    overlay_.reset();
-  }
-
-  std::unique_ptr<FileOverlay> overlay_ =
-      std::make_unique<FileOverlay>(MakeOverlayOptions());  // Until the end.
-  std::optional<RepeatedUpdateCheck> update_check_;         // While it is set, no call is altered.
-  std::set<Path> appended_paths_;                           // Opened for that during the check.
-  std::map<Path, uint64_t> rewritten_sizes_;                // From the start of each file, during the check.
-  const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
+  const pid_t command_id_;  // It may be a wrapper.
+  ProcessRecord& record_;
+  RankFiles& files_;
+  pid_t rank_id_ = 0;
+  bool was_killed_ = false;
+  bool has_filtered_thread_ = false, are_filters_complete_ = false, has_warned_of_release_ = false;
   std::map<pid_t, Thread> threads_;
   std::optional<End> end_;  // It waits for the altered calls that have begun.
 };
 
-void RunReplayTracer(pid_t rank_id, int socket, ProcessRecord& record) {
-  // Whoever reads the rank's output waits for all of its writers.
+std::string DescribeReplayFailure(const std::exception& failure, bool is_replaying) {
+  const auto* error = dynamic_cast<const Error*>(&failure);
+  if (error != nullptr && error->code() == ErrorCode::kNotFound)
+    return fmt::format("{}; give each version of that file a new name, and keep it", failure.what());
+  if (is_replaying) {
+    return fmt::format(
+        "its replay cannot keep a change of files private: {}; if its tasks can be repeated, set "
+        "stateless_workers = true in [mpi_reissue]",
+        failure.what());
+  }
+  return fmt::format(
+      "{}; if no other rank writes this rank's files, set observe = false, so that its replay writes them "
+      "again",
+      failure.what());
+}
+
+void RunReplayTracer(pid_t command_id, int socket, ProcessRecord& record, bool is_restart) {
   const FileDescriptor null_device(open("/dev/null", O_RDWR));
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO}) dup2(null_device.get(), descriptor);
-  const bool is_attached = ptrace(PTRACE_SEIZE, rank_id, nullptr, kDescendantTraceOptions) == 0 &&
-                           ptrace(PTRACE_INTERRUPT, rank_id, nullptr, nullptr) == 0;
+  dup2(null_device.get(), STDIN_FILENO);
+  FileOverlay::Options options = MakeOverlayOptions();
+  HistoryFile history_file(options.private_directory.parent_path());
+  FileHistory history = history_file.TakeHistory(is_restart);
+  RankFiles files(std::move(options), std::move(history), is_restart,
+                  ReadFileVersion("/proc/self/fd/1").inode_number);
+  const bool is_attached =
+      ptrace(PTRACE_SEIZE, command_id, nullptr, kDescendantTraceOptions | kSeccompOption) == 0 &&
+      ptrace(PTRACE_INTERRUPT, command_id, nullptr, nullptr) == 0;
   SendMessage(socket, AsBytes(is_attached ? "" : fmt::format("ptrace failed: {}", std::strerror(errno))));
-  std::optional<ReplayTracer> tracer;
   try {
-    tracer.emplace().TraceCalls();
+    if (const std::optional<bool> was_killed = ReplayTracer(command_id, record, files).TraceCalls())
+      history_file.StoreHistory(files.GetHistory(*was_killed));
   } catch (const std::exception& error) {
-    const std::string rank = GetEnvironmentVariable("METACOMM_RANK");
-    if (tracer && tracer->has_replay_ended()) {
-      fmt::print(stderr,
-                 "metacomm: rank {} was restarted, and {}; if no other rank writes this rank's files, set "
-                 "observe = false, so that its replay writes them again\n",
-                 rank, error.what());
-    } else {
-      fmt::print(stderr,
-                 "metacomm: rank {} was restarted, and its replay cannot keep a change of files private: {}; "
-                 "if its tasks can be repeated, set stateless_workers = true in [mpi_reissue]\n",
-                 rank, error.what());
-    }
+    fmt::print(stderr, "metacomm: rank {} was restarted, and {}\n", GetEnvironmentVariable("METACOMM_RANK"),
+               DescribeReplayFailure(error, files.is_replaying()));
     record.SetMode(ProcessMode::kMpi);
     record.SetAborted();
   }
 }
 
 // Returns why this process is not traced, or nothing.
-std::string StartReplayTracer() {
+std::string StartReplayTracer(bool is_restart) {
   if (!PathRedirection::IsSupported()) return "paths cannot be redirected on this architecture";
   // Attach closes the record's descriptor, which the program needs too.
   const int descriptor = std::stoi(GetEnvironmentVariable("METACOMM_RECORD_DESCRIPTOR"));
@@ -409,13 +346,14 @@ std::string StartReplayTracer() {
   ProcessRecord& record = ProcessRecord::Attach();
   dup2(copy.get(), descriptor);
   return StartTracerProcess(
-      [&, rank_id = getpid()](int socket) { RunReplayTracer(rank_id, socket, record); });
+      [&, command_id = getpid()](int socket) { RunReplayTracer(command_id, socket, record, is_restart); });
 }
 
 }  // namespace
 
-int ExecuteUnderReplayTracer(const CommandLine& program) {
-  setenv(mpi::kReplayTracerVariable, StartReplayTracer().c_str(), 1);
+int ExecuteUnderReplayTracer(const CommandLine& program, bool is_restart) {
+  setenv(kReplayTracerVariable, StartReplayTracer(is_restart).c_str(), 1);
+  if (!is_restart) setenv(kFirstProcessVariable, "", 1);
   execvp(program.front().c_str(), ListStringPointers(program).data());
   fmt::print(stderr, "metacomm: cannot execute {}: {}\n", program.front(), std::strerror(errno));
   return 127;

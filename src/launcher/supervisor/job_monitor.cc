@@ -105,7 +105,7 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
     entry.state.has_ended = false;
 
   if (directive_.mode == ProcessMode::kMpi && IsRank(state.role) && entry.state.has_ended) {
-    const bool was_killed_when_done = state.is_reissued && state.is_finished && WasKilled(state.exit);
+    const bool was_killed_when_done = state.is_stateless && state.is_finished && WasKilled(state.exit);
     const bool has_failed = (!state.exit.IsSuccess() && !was_killed_when_done) || state.is_aborted ||
                             (state.mode == ProcessMode::kMpi && !state.is_finished);
     // Under [mpi_reissue], the other ranks may exit before the one that has aborted the job.

@@ -1,8 +1,8 @@
 // Small parts travel through the leaders of the sites, so that one message crosses each link and no rank
 // talks to every other. Large parts, and all those of a compact communicator, travel directly.
-#include "mpi/collective/bundle.h"
 #include "mpi/collective/collectives.h"
 #include "mpi/collective/team.h"
+#include "mpi/datatype/bundle.h"
 
 namespace metacomm::mpi {
 namespace {

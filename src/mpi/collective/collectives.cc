@@ -1,7 +1,7 @@
 #include "mpi/collective/collectives.h"
 
-#include "mpi/collective/bundle.h"
 #include "mpi/collective/team.h"
+#include "mpi/datatype/bundle.h"
 
 namespace metacomm::mpi {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "mpi/collective/bundle.h"
+#include "mpi/datatype/bundle.h"
 
 namespace metacomm::mpi {
 

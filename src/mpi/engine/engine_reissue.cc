@@ -121,8 +121,10 @@ void Engine::RecordInput(Event::Kind kind, uint64_t receipt, Lane lane) {
 void Engine::ReportStall(const Context& context, int source, bool is_poll, bool is_exclusive) {
   const LoggedCall call = MakeLoggedCall();
   Stall stall{is_poll, !call.thread_key && call.stream == 0};
-  if (is_exclusive && source != MPI_ANY_SOURCE && !has_other_caller_ && pending_operation_count_ == 0)
-    stall.exclusive_sender = context.group->members()[source];
+  if (is_exclusive && !has_other_caller_ && pending_operation_count_ == 0) {
+    stall.awaits_any_sender = source == MPI_ANY_SOURCE;
+    if (!stall.awaits_any_sender) stall.exclusive_sender = context.group->members()[source];
+  }
   reissue_->HandleStall(stall);
 }
 

@@ -98,6 +98,7 @@ struct Stall {
   bool is_main = false;  // It is in stream 0.
   // Set if the process can do nothing else until that rank sends a message.
   std::optional<Rank> exclusive_sender;
+  bool awaits_any_sender = false;  // The same for a wildcard.
 };
 
 }  // namespace metacomm::mpi

@@ -126,6 +126,10 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void HandleStall(const Stall& stall) override {
     if (stall.exclusive_sender) CheckDeadlock(workers_.at(*stall.exclusive_sender));
+    if (!stall.awaits_any_sender || restarted_ranks_.empty()) return;
+    const auto cannot_send = [](const Worker& worker) { return worker.has_finalized || IsBlocked(worker); };
+    if (!std::all_of(workers_.begin() + 1, workers_.end(), cannot_send)) return;
+    for (const Rank rank : restarted_ranks_) CheckDeadlock(workers_[rank]);
   }
 
   void Finalize(Lock& lock, const LoggedCall& /*call*/) override {
@@ -133,6 +137,7 @@ class MasterEndpoint final : public ReissueEndpoint {
       for (const Rank rank : restarted_ranks_) CheckDeadlock(workers_[rank]);
       return finalized_count_ + 1 == workers_.size();
     });
+    if (!job_.mpi_reissue.has_stateless_workers) ReleaseWorkers(lock);
     // The workers have all that they need, and wait for this.
     environment_.messenger.Leave(lock);
   }
@@ -153,6 +158,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     std::optional<uint64_t> blocked_position;  // Of its latest header with events.
     std::list<ForwardedInput> forwarded_inputs;
     std::vector<WorkerHeader> partial_answer;
+    enum class Phase : uint8_t { kRunning, kFinalizing, kReleased, kFinalized } phase = Phase::kRunning;
   };
   struct Worker {
     Rank rank;
@@ -165,6 +171,24 @@ class MasterEndpoint final : public ReissueEndpoint {
     bool has_received_since_output = false;
     bool has_finalized = false;
   };
+
+  // A worker that has died in MPI_Finalize has buffers to flush, and code to run after it. So a live process
+  // of each must confirm the end, once all of them wait for it.
+  void ReleaseWorkers(Lock& lock) {
+    const auto have_all_reached = [&](Process::Phase phase) {
+      return std::all_of(workers_.begin() + 1, workers_.end(),
+                         [&](const Worker& worker) { return worker.process->phase >= phase; });
+    };
+    environment_.messenger.WaitUntil(lock, [&] {
+      if (!have_all_reached(Process::Phase::kFinalizing)) return false;
+      for (Worker& worker : std::span(workers_).subspan(1)) {
+        if (worker.process->phase != Process::Phase::kFinalizing) continue;
+        worker.process->phase = Process::Phase::kReleased;
+        SendToWorker(worker, {MasterHeader::Kind::kRelease});
+      }
+      return have_all_reached(Process::Phase::kFinalized);
+    });
+  }
 
   static bool IsInWindow(const Event& input) {
     return input.envelope.peer == kMasterRank && GetLane(input.envelope.address) == Lane::kPointToPoint;
@@ -228,12 +252,16 @@ class MasterEndpoint final : public ReissueEndpoint {
     SendToWorker(worker, {MasterHeader::Kind::kPortionEnd});
   }
 
+  // Whether a process that lacks tasks has no task, and waits for a message that rank 0 has not sent.
+  static bool IsBlocked(const Worker& worker) {
+    const Process* const process = worker.process.get();
+    return process != nullptr && process->lacks_tasks && process->blocked_position == process->input_count &&
+           worker.log.FindUnansweredTask() == nullptr;
+  }
+
   // Rank 0's program sends nothing before `worker` does.
   static void CheckDeadlock(const Worker& worker) {
-    const Process* const process = worker.process.get();
-    if (process == nullptr || !process->lacks_tasks || process->blocked_position != process->input_count ||
-        worker.log.FindUnansweredTask() != nullptr)
-      return;
+    if (!IsBlocked(worker)) return;
     AbortJob(
         fmt::format("rank {} waits for a message that rank 0 will not send: this worker was restarted, and "
                     "its loop depends "
@@ -258,6 +286,12 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (header.kind == Kind::kCode) return CheckCode(sender, Deserialize<RankCode>(payload));
     if (header.kind == Kind::kAcceptance) return RelayAcceptance(sender, Deserialize<Envelope>(payload));
     if (header.kind == Kind::kReplayRequest) return SendReplayPortion(worker);
+    if (header.kind == Kind::kFinalizing || header.kind == Kind::kFinalized) {
+      worker.process->phase =
+          header.kind == Kind::kFinalizing ? Process::Phase::kFinalizing : Process::Phase::kFinalized;
+      worker.death_count = worker.host_loss_count = 0;
+      return;
+    }
     if (header.kind == Kind::kUntraced) return ReplaceProcess(worker);
     if (header.kind == Kind::kOutput || header.kind == Kind::kPartialOutput) {
       if (header.events.empty()) throw Error(ErrorCode::kProtocol, "the output has no event");
@@ -377,10 +411,11 @@ class MasterEndpoint final : public ReissueEndpoint {
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
     ++(is_host_loss ? worker.host_loss_count : worker.death_count);
-    if (worker.host_loss_count / kHostLossesPerAttempt >= job_.max_attempts && !worker.has_finalized)
+    const bool is_needed = !worker.has_finalized || !job_.mpi_reissue.has_stateless_workers;
+    if (worker.host_loss_count / kHostLossesPerAttempt >= job_.max_attempts && is_needed)
       AbortJob(
           fmt::format("rank {} has lost its host {} times {}", worker.rank, worker.host_loss_count, subject));
-    if (worker.death_count >= job_.max_attempts && !worker.has_finalized) {
+    if (worker.death_count >= job_.max_attempts && is_needed) {
       AbortJob(fmt::format("rank {} has died {} times (max_attempts) {}", worker.rank, worker.death_count,
                            subject));
     }

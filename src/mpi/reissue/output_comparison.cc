@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "datatype/scalar.h"
 #include "ensemble/context/value_sample.h"
+#include "mpi/datatype/bundle.h"
 #include "mpi/datatype/scalar_runs.h"
 
 namespace metacomm::mpi {
@@ -29,6 +30,15 @@ SharedBytes MaskScalars(const Block& block, const std::vector<int>& indices) {
     return true;
   });
   return SharedBytes(std::move(bytes));
+}
+
+// The parts of a bundle have the formats of their senders, so they are compared by their values.
+std::vector<Block> ListValueBlocks(const Block& block) {
+  if (!IsBundle(block) || IsDirectPartMarker(block)) return {block};
+  std::vector<Block> blocks;
+  for (const Block& part : DecodeBundle(block, std::nullopt))
+    std::ranges::move(ListValueBlocks(part), std::back_inserter(blocks));
+  return blocks;
 }
 
 // The finalizer of SplitMix64.
@@ -75,14 +85,12 @@ std::string DescribeIntegerDifference(const ValueSample& reference, const ValueS
   return "";
 }
 
-}  // namespace
-
-OutputSketch SketchOutput(const Block& block, const std::vector<int>& varying_indices) {
-  OutputSketch sketch{std::vector<double>(kSketchSumCount), std::vector<double>(kSketchSumCount)};
-  if (block.bytes.empty()) return sketch;
+// `index` counts the scalars in `sketch`.
+void AddToSketch(const Block& block, const std::vector<int>& varying_indices, uint64_t& index,
+                 OutputSketch& sketch) {
+  if (!block.type || block.bytes.empty()) return;
   const SharedBytes bytes = MaskScalars(block, varying_indices);
   const uint8_t* source = bytes.data();
-  uint64_t index = 0;
   VisitRuns(*block.type, bytes.size() / block.type->size(), [&](const Type& scalar, uint64_t count) {
     const ScalarFormat format = scalar.format();
     const uint8_t* const end = source + count * scalar.size();
@@ -101,6 +109,26 @@ OutputSketch SketchOutput(const Block& block, const std::vector<int>& varying_in
     }
     return true;
   });
+}
+
+std::string DescribeBlockDifference(const Block& logged, const Block& block, double tolerance,
+                                    const std::vector<int>& varying_indices) {
+  if (!block.type || !logged.type) return block.type == logged.type ? "" : "its error";
+  const ValueSample reference = SampleValues(*logged.type, MaskScalars(logged, varying_indices));
+  const ValueSample sample = SampleValues(*block.type, MaskScalars(block, varying_indices));
+  const auto differences = MeasureDifferences(reference, sample, tolerance);
+  if (!differences.empty()) return FormatDifferences(differences);
+  if (std::string difference = DescribeIntegerDifference(reference, sample, tolerance); !difference.empty())
+    return difference;
+  return ListDifferentFiles(reference, sample).empty() ? "" : "its bytes";
+}
+
+}  // namespace
+
+OutputSketch SketchOutput(const Block& block, const std::vector<int>& varying_indices) {
+  OutputSketch sketch{std::vector<double>(kSketchSumCount), std::vector<double>(kSketchSumCount)};
+  uint64_t index = 0;
+  for (const Block& part : ListValueBlocks(block)) AddToSketch(part, varying_indices, index, sketch);
   sketch.checksum += index;
   return sketch;
 }
@@ -111,13 +139,11 @@ std::string DescribeOutputDifference(const Event& logged, const Block& block, do
   if (!block.type || (!logged.sketch && !logged.block.type)) return "its error";
   if (logged.sketch)
     return DescribeSketchDifference(*logged.sketch, SketchOutput(block, varying_indices), tolerance);
-  const ValueSample reference = SampleValues(*logged.block.type, MaskScalars(logged.block, varying_indices));
-  const ValueSample sample = SampleValues(*block.type, MaskScalars(block, varying_indices));
-  const auto differences = MeasureDifferences(reference, sample, tolerance);
-  if (!differences.empty()) return FormatDifferences(differences);
-  if (std::string difference = DescribeIntegerDifference(reference, sample, tolerance); !difference.empty())
-    return difference;
-  return ListDifferentFiles(reference, sample).empty() ? "" : "its bytes";
+  const std::vector<Block> logged_parts = ListValueBlocks(logged.block), parts = ListValueBlocks(block);
+  std::string difference = logged_parts.size() == parts.size() ? "" : "its size";
+  for (size_t index = 0; index < parts.size() && difference.empty(); ++index)
+    difference = DescribeBlockDifference(logged_parts[index], parts[index], tolerance, varying_indices);
+  return difference;
 }
 
 }  // namespace metacomm::mpi

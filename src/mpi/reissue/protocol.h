@@ -30,6 +30,8 @@ struct WorkerHeader {
     kCode,           // The payload is a RankCode.
     kReplayRequest,  // For the next portion.
     kUntraced,       // The process needs the tracer for its replay, and awaits kExit.
+    kFinalizing,     // It has replayed its MPI_Finalize.
+    kFinalized,      // The answer to kRelease.
     kKeepalive,      // Lets the rank 0 of a later manual start detect this process.
   };
 
@@ -68,7 +70,8 @@ struct MasterHeader {
     kLoggedEvent,
     kPortionEnd,
     kReplayEnd,
-    kExit,  // The rank is restarted.
+    kRelease,  // Every rank has called MPI_Finalize.
+    kExit,     // The rank is restarted.
   };
 
   Kind kind = Kind::kInput;

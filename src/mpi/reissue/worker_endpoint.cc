@@ -11,6 +11,7 @@
 #include "mpi/reissue/send_windows.h"
 #include "transport/site_client.h"
 #include "wire/process_record.h"
+#include "wire/rank_tracing.h"
 
 namespace metacomm::mpi {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 // that it is not repeated after a crash; otherwise the next result tells it.
 constexpr Duration kReportedTaskDuration = 20ms;
 constexpr size_t kMaxUnreportedEventCount = 64;
+// Polls that have failed for this many times reissue_timeout count as a blocking receive.
+constexpr int kPollingTimeoutFactor = 10;
 
 class WorkerEndpoint final : public ReissueEndpoint {
  public:
@@ -40,6 +43,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
     } else if (!rules_.has_stateless_workers) {
       RequireTracer(lock);
     }
+    InstallFileCallFilter();
     if (environment_.process.launch_id == 0) ScheduleKeepalive();
   }
 
@@ -72,6 +76,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
       }
       if (outcome == Replay::Outcome::kEvent) {
         const Event event = replay_.TakeEvent(call);
+        CountEvent(call);
         HandleInput(event);
         apply(event);
         RequestEvents();
@@ -87,6 +92,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void RecordEvent(const LoggedCall& call, const Event& event) override {
     if (has_failed_) return;
+    CountEvent(call);
     HandleInput(event);
     // Rank 0 has the rest of an input.
     replay_.LabelEvent(call, unreported_events_.emplace_back(
@@ -107,7 +113,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
     ExitIfJobHasEnded();
     if (!is_live_) return;
     // A process that lacks tasks reports each such wait, which may be a deadlock.
-    const bool may_be_deadlock = welcome_.lacks_tasks && stall.exclusive_sender == kMasterRank;
+    const bool may_be_deadlock =
+        welcome_.lacks_tasks &&
+        (stall.exclusive_sender == kMasterRank || (stall.is_poll && stall.is_main && HasPolledTooLong()));
     if (may_be_deadlock && blocked_position_ != next_position_) {
       has_been_idle_ = true;
       return SendEvents({.kind = WorkerHeader::Kind::kIdle, .blocked_position = next_position_});
@@ -124,6 +132,13 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void Finalize(Lock& lock, const LoggedCall& call) override {
     SendOutput(lock, call, {.role = MessageRole::kFinalize, .envelope = {.address = UINT64_MAX}}, false);
+    if (!rules_.has_stateless_workers) {
+      // Until rank 0 has this answer, it serves the replay of a further process.
+      SendControl(WorkerHeader::Kind::kFinalizing);
+      environment_.messenger.WaitUntil(
+          lock, [&] { return is_released_ || environment_.messenger.HasEnded(kMasterRank); });
+      SendControl(WorkerHeader::Kind::kFinalized);
+    }
     environment_.messenger.WaitUntil(lock, [&] { return environment_.messenger.HasEnded(kMasterRank); });
     environment_.messenger.Leave(lock);
   }
@@ -141,7 +156,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
   void RequireTracer(Lock& lock) {
     if (!environment_.process.job.observes_units) return;
     const char* const problem = std::getenv(kReplayTracerVariable);
-    if (problem == nullptr) {
+    if (problem == nullptr || std::getenv(kFirstProcessVariable) != nullptr) {
+      NotifyRankTracer(TracerNotice::kUnknownPast);
       SendControl(WorkerHeader::Kind::kUntraced);
       WaitUntil(lock, [] { return false; });
     } else if (*problem != '\0') {
@@ -161,11 +177,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void EndReplay() {
     if (std::exchange(is_live_, true)) return;
-    if (is_traced_) {
-      EndFileRedirection(!welcome_.has_events ? kEmptyReplayEndPath
-                         : welcome_.has_moved ? kMovedReplayEndPath
-                                              : kReplayEndPath);
-    }
+    if (std::getenv(kReplayTracerVariable) != nullptr) EndFileRedirection(welcome_.has_moved);
     for (const Event& input : std::exchange(withheld_inputs_, {})) environment_.deliver(input);
     environment_.messenger.NotifyWaiters();
   }
@@ -180,6 +192,21 @@ class WorkerEndpoint final : public ReissueEndpoint {
     if (event.kind != Event::Kind::kReceive && event.kind != Event::Kind::kProbe) return;
     checker_->HandleInput(event.role, GetLane(event.envelope.address), event.kind == Event::Kind::kProbe);
     if (is_live_ && first_unreported_input_id_ == 0) first_unreported_input_id_ = event.id;
+    if (is_live_ && event.id > last_pending_input_id_ && !std::exchange(has_fresh_input_, true))
+      NotifyRankTracer(TracerNotice::kFreshInput);
+  }
+
+  void CountEvent(const LoggedCall& call) {
+    first_poll_time_.reset();
+    if (!IsOperationStream(call.stream)) ++program_event_count_;
+    record_.SetEventCounts(++event_count_, program_event_count_);
+  }
+
+  // Without a task, a process that lacks tasks may send nothing. But it may poll for a while before it ends.
+  bool HasPolledTooLong() {
+    const TimePoint now = GetMonotonicTime();
+    if (!first_poll_time_) first_poll_time_ = now;
+    return now - *first_poll_time_ >= kPollingTimeoutFactor * environment_.process.job.reissue_timeout;
   }
 
   void ScheduleKeepalive() {
@@ -189,9 +216,11 @@ class WorkerEndpoint final : public ReissueEndpoint {
     });
   }
 
-  // Rank 0 has finalized, so an earlier process of this rank has done all of its work.
+  // Rank 0 has finalized, so an earlier process of this rank has answered all of its tasks.
   void ExitIfJobHasEnded() const {
     if (!environment_.messenger.HasEnded(kMasterRank)) return;
+    if (!rules_.has_stateless_workers)
+      ThrowReplayError("rank 0 has left MPI_Finalize, so it cannot complete its files; repeat the job");
     ProcessRecord::Attach().SetFinished();
     ExitProcess(0);
   }
@@ -221,8 +250,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
     if (ReplayCall(lock, call, [&](const Event& logged) { checker_->CheckRepeatedOutput(logged, output); }) ||
         has_failed_)
       return false;
-    if (std::exchange(is_traced_, false)) std::ignore = access(kNewOutputPath, F_OK);
     checker_->CheckNewOutput(output);
+    CountEvent(call);
     const bool is_partial = output.role == MessageRole::kResult && checker_->is_answer_partial();
     if (is_partial) envelope.transfer_id = 0;
     const bool is_awaited = envelope.transfer_id != 0;
@@ -261,6 +290,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
         return RequestEvents();
       case MasterHeader::Kind::kReplayEnd:
         return replay_.EndEvents();
+      case MasterHeader::Kind::kRelease:
+        is_released_ = true;
+        return;
       default:
         ExitProcess(1);
     }
@@ -290,6 +322,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
   void DeliverInput(Event input) {
+    if (next_position_ < welcome_.pending_input_count) last_pending_input_id_ = input.id;
     if (input.envelope.transfer_id != 0) awaited_input_id_ = std::max(awaited_input_id_, input.id);
     is_live_ ? environment_.deliver(input) : withheld_inputs_.push_back(std::move(input));
   }
@@ -309,8 +342,13 @@ class WorkerEndpoint final : public ReissueEndpoint {
   uint64_t unchecked_size_ = 0;    // Sent since a send last awaited rank 0.
   std::optional<uint64_t> blocked_position_;  // Of the latest header with events.
   TimePoint task_time_;
+  std::optional<TimePoint> first_poll_time_;  // Since the latest event.
+  ProcessRecord& record_ = ProcessRecord::Attach();
+  uint32_t event_count_ = 0, program_event_count_ = 0;
+  uint64_t last_pending_input_id_ = 0;  // Of the inputs that were sent before this process said hello.
   bool is_live_ = false;
-  bool is_traced_ = std::getenv(kReplayTracerVariable) != nullptr;  // Until the first new output.
+  bool has_fresh_input_ = false;
+  bool is_released_ = false;
   bool has_failed_ = false;  // The calls that clean up after the fatal error are neither replayed nor logged.
   bool can_request_events_ = false;
   bool has_partial_answer_ = false;

@@ -114,11 +114,15 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   arguments = argv;
+  if (rank == 1 && system("mkdir -p \"$METACOMM_DATA_DIRECTORY\"") != 0) return 1;  // NOLINT(cert-env33-c)
   for (int index = 1, number; index < argc; ++index) {
     sscanf(argv[index], "task_count=%d", &task_count);
     sscanf(argv[index], "reply_mask=%d", &reply_mask);
+    // In any other directory, a replay's mkdir would have the outcome of the first process's.
+    char marker[4096];
+    snprintf(marker, sizeof marker, "%s/%s", getenv("METACOMM_DATA_DIRECTORY"), argv[index]);
     if (rank == 1 && messages_until_crash < 0 && sscanf(argv[index], "crash=%d", &number) == 1 &&
-        mkdir(argv[index], 0700) == 0)
+        mkdir(marker, 0700) == 0)
       messages_until_crash = number;
   }
   for (generation = 1; generation <= GENERATION_COUNT; ++generation) {

@@ -118,6 +118,12 @@ static void distribute_tasks(int first_task) {
 static int answer_task(int task) {
   static int executed_count;
   if (has_option("long_tasks")) CHECK(receive_integer(0, kTaskTag, MPI_STATUS_IGNORE) == 3 * task);
+  /* A repetition of the task adds no line to the file below, but a directory. */
+  if (has_option("gated") && task >= size - 1 && access("gate", F_OK) != 0) {
+    char name[48];
+    snprintf(name, sizeof name, "gated-%s", getenv("METACOMM_SITE"));
+    create_marker(name, task, getpid());
+  }
   if (!has_option("many")) {
     FILE* file = fopen("executions", "a");
     CHECK(file != NULL);

@@ -5,8 +5,8 @@
 
 #include <bit>
 #include <charconv>
-#include <utility>
 #include <fstream>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/system/process_status.h"
@@ -94,19 +94,22 @@ void DetectMemory(const Variables& variables, const fs::path& root, HostResource
 // CUDA numbers the devices that a process can open from 0, whatever their minor numbers are.
 uint64_t CountGpuDevices(const fs::path& root) {
   std::error_code error;
-  return std::ranges::count_if(fs::directory_iterator(root / "dev", error), [](const fs::directory_entry& entry) {
-    const std::string name = entry.path().filename();
-    return name.starts_with("nvidia") && ParseNumber<uint32_t>(name.substr(6)) && access(entry.path().c_str(), W_OK) == 0;
-  });
+  return std::ranges::count_if(fs::directory_iterator(root / "dev", error),
+                               [](const fs::directory_entry& entry) {
+                                 const std::string name = entry.path().filename();
+                                 return name.starts_with("nvidia") && ParseNumber<uint32_t>(name.substr(6)) &&
+                                        access(entry.path().c_str(), W_OK) == 0;
+                               });
 }
 
-// Returns the mask of the job's GPUs on a node whose other GPUs are visible too. Grid Engine may name them, as
-// "0 1" or "gpu0 gpu1". Otherwise the site's agent divides them among its jobs.
+// Returns the mask of the job's GPUs on a node whose other GPUs are visible too. Grid Engine may name them,
+// as "0 1" or "gpu0 gpu1". Otherwise the site's agent divides them among its jobs.
 uint64_t FindAllocatedGpuMask(const Variables& variables) {
   const auto variable = variables.find("METACOMM_GPU_VARIABLE");
   const auto names = variable != variables.end() ? variables.find(variable->second) : variables.end();
   uint64_t mask = 0;
-  for (const std::string_view name : SplitText(names != variables.end() ? std::string_view(names->second) : "", ' ')) {
+  for (const std::string_view name :
+       SplitText(names != variables.end() ? std::string_view(names->second) : "", ' ')) {
     const auto index = ParseNumber<uint32_t>(name.substr(name.find_last_not_of("0123456789") + 1));
     if (index && *index < kMaxGpuCount) mask |= uint64_t{1} << *index;
   }

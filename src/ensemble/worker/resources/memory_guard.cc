@@ -11,7 +11,8 @@ namespace {
 // From vfork or posix_spawn until its exec, a child has its parent's address space.
 bool HasAddressSpaceOfParent(pid_t pid, const ProcessFile& status) {
   constexpr int kAddressSpaceKind = 1;  // KCMP_VM.
-  return syscall(SYS_kcmp, pid, static_cast<pid_t>(status.GetNumber("PPid", 10)), kAddressSpaceKind, 0, 0) == 0;
+  return syscall(SYS_kcmp, pid, static_cast<pid_t>(status.GetNumber("PPid", 10)), kAddressSpaceKind, 0, 0) ==
+         0;
 }
 
 // About the rate at which one process can touch new pages.

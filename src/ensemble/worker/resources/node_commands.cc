@@ -111,10 +111,14 @@ Variables PrepareNodeDirectory(const std::string& directory, const std::string& 
     for (const char* name : {"HYDRA_LAUNCHER", "I_MPI_HYDRA_BOOTSTRAP"}) {
       if (std::getenv(name) == nullptr) variables[name] = "rsh";
     }
-    // In a batch job, Open MPI would refuse the nodes of other jobs, and start its daemons through the batch system.
-    for (const auto& [name, value] : {std::pair("OMPI_MCA_ras", "^gridengine,lsf,tm"), {"OMPI_MCA_plm", "^lsf,tm"},
-                                      {"OMPI_MCA_plm_rsh_disable_qrsh", "1"}, {"PRTE_MCA_ras", "^gridengine,lsf,pbs"},
-                                      {"PRTE_MCA_plm", "^lsf,tm"}, {"PRTE_MCA_plm_ssh_disable_qrsh", "1"}}) {
+    // In a batch job, Open MPI would refuse the nodes of other jobs, and start its daemons through the batch
+    // system.
+    for (const auto& [name, value] : {std::pair("OMPI_MCA_ras", "^gridengine,lsf,tm"),
+                                      {"OMPI_MCA_plm", "^lsf,tm"},
+                                      {"OMPI_MCA_plm_rsh_disable_qrsh", "1"},
+                                      {"PRTE_MCA_ras", "^gridengine,lsf,pbs"},
+                                      {"PRTE_MCA_plm", "^lsf,tm"},
+                                      {"PRTE_MCA_plm_ssh_disable_qrsh", "1"}}) {
       if (std::getenv(name) == nullptr) variables[name] = value;
     }
     // Hydra would give every rank the first node's variables, with its GPUs, although metacomm-rsh has set

@@ -56,21 +56,23 @@ std::vector<ResourceClaim> ReadClaims(int descriptor, const struct stat& status,
   return claims;
 }
 
-// systemd-logind empties /dev/shm at a user's last logout. The agent's other workers then still have their claims in
-// a file without a name.
+// systemd-logind empties /dev/shm at a user's last logout. The agent's other workers then still have their
+// claims in a file without a name.
 std::vector<ResourceClaim> ListClaimsOfRemovedLedgers(const std::string& path_prefix) {
   std::vector<ResourceClaim> held_claims;
   std::set<ino_t> inode_numbers;
   for (const pid_t pid : ListDescendants(static_cast<pid_t>(LoadHostResources().agent_pid))) {
     std::error_code error;
-    for (std::filesystem::directory_iterator link("/proc/" + std::to_string(pid) + "/fd", error), end; link != end;
-         link.increment(error)) {
+    for (std::filesystem::directory_iterator link("/proc/" + std::to_string(pid) + "/fd", error), end;
+         link != end; link.increment(error)) {
       struct stat status{};
-      if (!ReadLinkTarget(link->path()).starts_with(path_prefix) || stat(link->path().c_str(), &status) != 0 ||
-          status.st_nlink != 0 || !IsOwnLedger(status))
+      if (!ReadLinkTarget(link->path()).starts_with(path_prefix) ||
+          stat(link->path().c_str(), &status) != 0 || status.st_nlink != 0 || !IsOwnLedger(status))
         continue;
       const FileDescriptor file(open(link->path().c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file || fstat(file.get(), &status) != 0 || status.st_nlink != 0 || !inode_numbers.insert(status.st_ino).second) continue;
+      if (!file || fstat(file.get(), &status) != 0 || status.st_nlink != 0 ||
+          !inode_numbers.insert(status.st_ino).second)
+        continue;
       const std::vector<ResourceClaim> claims = ReadClaims(file.get(), status, link->path());
       for (size_t index = 0; index < claims.size(); ++index) {
         if (HasOtherHolder(file.get(), index, 1)) held_claims.push_back(claims[index]);
@@ -129,8 +131,8 @@ void ResourceLedger::OpenFile() {
 
 std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
                                                          bool is_queued) {
-  // The dispatcher also counts cores and memory, but only the ledger knows which GPUs are in use. This precedes
-  // the lock, which the close of any descriptor of the file would release.
+  // The dispatcher also counts cores and memory, but only the ledger knows which GPUs are in use. This
+  // precedes the lock, which the close of any descriptor of the file would release.
   std::vector<ResourceClaim> removed_claims;
   if (!file_) OpenFile();
   if (claim.amounts.gpu_count > 0) removed_claims = ListClaimsOfRemovedLedgers(path_prefix_);

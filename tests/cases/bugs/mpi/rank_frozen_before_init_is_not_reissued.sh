@@ -12,7 +12,7 @@ cat > model.c <<'C'
 #include <stdio.h>
 #include <stdlib.h>
 static void stop_once(void) {
-  if (atoi(getenv("METACOMM_RANK")) == 2 && open("has_stopped", O_CREAT | O_EXCL | O_WRONLY, 0600) >= 0) raise(SIGSTOP);
+  if (atoi(getenv("METACOMM_RANK")) == 2 && open("has_stopped", O_CREAT | O_EXCL, 0600) >= 0) raise(SIGSTOP);
 }
 int main(int argc, char** argv) {
   int rank, value, total = 0;

@@ -28,9 +28,7 @@ static void run_worker(void) {
     MPI_Send(&task, 1, MPI_INT, 0, RESULT_TAG, MPI_COMM_WORLD);
     if (!IS_CONTROL) MPI_Iprobe(0, CANCEL_TAG, MPI_COMM_WORLD, &is_cancelled, MPI_STATUS_IGNORE);
     if (task == CRASHING_TASK) {
-      FILE* file = fopen("crashes", "a");
-      fputs("crash\n", file);
-      fclose(file);
+      fputs("task crashes\n", stderr);
       raise(SIGSEGV);
     }
     int value = task * task;
@@ -49,7 +47,7 @@ ulimit -c 0
 compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 run_job $hang_timeout --config sites.toml -- ./model
-[ -e crashes ] || report_setup_error "task 5 did not run: $(get_error_line)"
+grep -x 'task crashes' stderr > crashes || report_setup_error "task 5 did not run: $(get_error_line)"
 summary="$(wc -l < crashes) crashes in task 5 (max_attempts is 3), exit status $exit_status"
 ((exit_status == 1 || exit_status == 2)) && (($(wc -l < crashes) <= 6)) && report_pass "$summary"
 report_failure "$summary"

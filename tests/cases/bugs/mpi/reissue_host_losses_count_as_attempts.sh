@@ -8,6 +8,7 @@ cat > model.c <<'C'
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 int main(int argc, char** argv) {
   int rank, size, task = 21;
@@ -22,9 +23,9 @@ int main(int argc, char** argv) {
     printf("answer=%d\n", task);
   } else {
     while (MPI_Recv(&task, 1, MPI_INT, 0, MPI_ANY_TAG, MPI_COMM_WORLD, &status), status.MPI_TAG == 1) {
-      FILE* log = fopen(argv[1], "a");
-      fprintf(log, "%s %d\n", getenv("HISTORY_HOST"), getpid());
-      fclose(log);
+      char path[4096];
+      snprintf(path, sizeof path, "%s/%s %d", argv[1], getenv("HISTORY_HOST"), getpid());
+      mkdir(path, 0700);
       sleep(6);
       task *= 2;
       MPI_Send(&task, 1, MPI_INT, 0, 2, MPI_COMM_WORLD);
@@ -34,15 +35,15 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-: > task_hosts
+mkdir task_hosts
 program=("$work_directory/model" "$work_directory/task_hosts")
 write_site ssh 127.0.0.{4,5,6,7}
 printf 'gateway_hosts = ["127.0.0.2", "127.0.0.3"]\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' >> sites.toml
 start_run 127.0.0.1
-has_started() { (($(wc -l < task_hosts) >= $1)); }
+has_started() { (($(find task_hosts -mindepth 1 | wc -l) >= $1)); }
 for attempt in 1 2 $(is_control || echo 3); do
   wait_until $hang_timeout has_started $attempt || report_setup_error "attempt $attempt has not started: $(tail -n 1 127.0.0.1.log)"
-  read -r host pid < <(tail -n 1 task_hosts)
+  read -r host pid < <(find task_hosts -mindepth 1 -printf '%T@ %f\n' | sort -n | tail -n 1 | cut -d' ' -f2-)
   # The rank may have moved to the host of rank 0, where only its process is killed.
   if [ $host = 127.0.0.1 ]; then kill -KILL $pid; else kill_host $host; restore_host $host; fi
 done

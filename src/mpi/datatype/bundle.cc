@@ -1,4 +1,4 @@
-#include "mpi/collective/bundle.h"
+#include "mpi/datatype/bundle.h"
 
 #include <algorithm>
 #include <map>
@@ -40,9 +40,7 @@ TypePtr ParseCachedType(ByteView description) {
 
 }  // namespace
 
-bool IsDirectPartMarker(const Block& block) {
-  return block.type && block.type->id() == GetBundleType()->id() && block.bytes.empty();
-}
+bool IsDirectPartMarker(const Block& block) { return IsBundle(block) && block.bytes.empty(); }
 
 Block GetDirectPartMarker() { return {GetBundleType()}; }
 
@@ -58,17 +56,19 @@ Block EncodeBundle(const std::vector<Block>& blocks) {
   return {GetBundleType(), Serialize(bundle)};
 }
 
-std::vector<Block> DecodeBundle(const Block& encoded, size_t expected_count) {
-  if (!encoded.type || encoded.type->id() != GetBundleType()->id())
-    throw MpiError(MPI_ERR_OTHER, "mismatched collective calls");
+bool IsBundle(const Block& block) { return block.type && block.type->id() == GetBundleType()->id(); }
+
+std::vector<Block> DecodeBundle(const Block& encoded, std::optional<size_t> expected_count) {
+  if (!IsBundle(encoded)) throw MpiError(MPI_ERR_OTHER, "mismatched collective calls");
   const auto bundle = Deserialize<Bundle>(encoded.bytes);
-  if (bundle.parts.size() != expected_count) throw MpiError(MPI_ERR_OTHER, "mismatched collective calls");
+  if (expected_count && bundle.parts.size() != *expected_count)
+    throw MpiError(MPI_ERR_OTHER, "mismatched collective calls");
   std::vector<TypePtr> types;
   types.reserve(bundle.types.size());
   for (const SharedBytes& type : bundle.types)
     types.push_back(type.empty() ? nullptr : ParseCachedType(type));
   std::vector<Block> blocks;
-  blocks.reserve(expected_count);
+  blocks.reserve(bundle.parts.size());
   for (const auto& [type_index, bytes] : bundle.parts) blocks.push_back({types.at(type_index), bytes});
   return blocks;
 }

@@ -1,0 +1,20 @@
+# Reissue death in finalize loses worker file
+
+Class: lost data. Found by: independent test of the clients.
+Test: `tests/cases/bugs/mpi/reissue_death_in_finalize_loses_worker_file.sh`.
+
+## Symptom
+
+A worker is killed in `MPI_Finalize`. The job ends with status 0, and that worker's buffered file is empty.
+
+## Cause
+
+Rank 0 counted the dead process's `MPI_Finalize`, and the new process exited as soon as rank 0 had left.
+
+## Fix
+
+Rank 0 leaves only after a live process of each worker has confirmed the end. A worker that is killed later gives status 1.
+
+## Cost
+
+`MPI_Finalize` takes one more round trip, and waits for a replay.
