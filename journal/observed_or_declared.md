@@ -42,7 +42,7 @@ An added check uses the same tracer. `python3 check.py` lists its script's direc
 ## The brief quota
 
 Only the result of each write shows it. With under 1 GiB left, members stop at every call. The complete fix is the same
-code without the threshold. Every member would then have the cost of the last column, so `brief_quota_after_ample_space_truncates_result` stays open.
+code without the threshold. Every member would then have the cost of the last column, so `brief_quota_truncates_file_that_is_already_open` stays open.
 
 Seconds for a job of one member on tmpfs, three runs each, at a load of 50 on 32 cores:
 

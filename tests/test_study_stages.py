@@ -107,7 +107,7 @@ def test_stage_updates_a_file_in_place_and_runs_a_built_program(workspace):
         output_column = ["whole=-,column=1,shape=scalar", "third=-,column=2,shape=scalar"]
         [[stage]]
         name = "b"
-        command = ["sh", "-c", "./model; test -e result.txt || echo new > result.txt"]
+        command = ["sh", "-c", "./model; ls | grep -qx result.txt || echo new > result.txt"]
         input = ["{a.state}", "{a.bin}:."]
         template = ["model.ini.tpl"]
         output_file = ["state=state", "result=result.txt"]

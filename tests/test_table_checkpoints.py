@@ -144,23 +144,22 @@ def test_signaled_member_writes_a_checkpoint_and_is_not_saved(workspace, end):
 def test_script_that_moves_the_answer_of_its_model_needs_a_trap(workspace, has_trap):
     model = f"trap 'printf final > new; exit' USR1; echo started >> {workspace.directory}/trace; "
     workspace.write_file("solver.sh", model + "while true; do sleep 0.05; done")
-    script = ("trap : USR1; " if has_trap else "") + f"bash {workspace.directory}/solver.sh; mv new state"
+    script = (
+        "trap 'mv new state; exit' USR1; " if has_trap else ""
+    ) + f"bash {workspace.directory}/solver.sh; mv new state"
     job = start_members(workspace, script, "--checkpoint-signal", "USR1", max_attempts=2)
     wait_for_trace(workspace, 1)
     job.signal_process("worker", signal.SIGTERM)
     assert finish_members(job) == ["final" if has_trap else ""]
 
 
-@pytest.mark.parametrize("remedy", [None, "checkpoint", "shape"])
-def test_checkpoint_has_the_start_of_a_growing_output(workspace, remedy):
-    script = f"""test -e state || {{ echo 1 >> flow; echo day1 > state; }}
-    until test -e {workspace.directory}/proceed; do sleep 0.05; done; echo 2 >> flow"""
-    options = [
-        "--output-column",
-        "flow=flow" + (",shape=2" if remedy == "shape" else ""),
-        "--checkpoint",
-        "state",
-    ]
+@pytest.mark.parametrize("remedy", [None, "checkpoint", "rename"])
+def test_growing_output_is_in_the_checkpoint_or_prevents_it(workspace, remedy):
+    path = "log" if remedy == "rename" else "flow"
+    script = f"""test -e state || {{ echo 1 >> {path}; echo day1 > state; }}
+    until test -e {workspace.directory}/proceed; do sleep 0.05; done
+    echo 2 >> {path}; test -e flow || mv log flow"""
+    options = ["--output-column", "flow=flow", "--checkpoint", "state"]
     if remedy == "checkpoint":
         options += ["--checkpoint", "flow", "--checkpoint-commit", "state"]
     configuration = write_configuration(workspace, max_attempts=3, ignored_paths=["proceed"])
@@ -168,15 +167,15 @@ def test_checkpoint_has_the_start_of_a_growing_output(workspace, remedy):
     if remedy:
         wait_for_checkpoint(workspace, b"day1")
     else:
-        job.wait_for_status(
-            lambda status: any("add --checkpoint 'flow'" in text for text in status["warnings"])
-        )
+        job.wait_for_status(lambda status: "add --checkpoint 'flow'" in " ".join(status["warnings"]))
     job.kill_process("worker")
     workspace.write_file("proceed", "")
     job.wait_for_exit()
     (row,) = job.export_rows("--provenance")
-    assert " ".join(text for name, text in row.items() if name.startswith("flow")) == "1 2"
-    assert row["restart_count"] == ("1" if remedy == "checkpoint" else "0")
+    assert (row["flow"], row["restart_count"]) == (
+        "2" if remedy == "rename" else "1 2",
+        "1" if remedy else "0",
+    )
 
 
 def test_status_says_that_checkpoints_exceed_their_space(workspace):

@@ -118,7 +118,9 @@ class FunctionCache:
             if len(self.entries) > MAX_ENTRY_COUNT:
                 del self.entries[next(iter(self.entries))]
         entry.import_check.check_state()
-        self.cache_watcher.check_caches(entry.cached_functions, entry.variables)
+        self.cache_watcher.check_caches(
+            entry.cached_functions, entry.variables, {"__main__", *entry.packer.modules.sources}
+        )
         if entry.packed_function.clearing_id != (clearing_id := CacheClearer.latest_clearing_id):
             entry.packed_function = entry.packed_function._replace(clearing_id=clearing_id)
         return entry.packed_function, entry.cached_functions
@@ -136,7 +138,6 @@ class FunctionCache:
             value.__func__ if isinstance(value, (staticmethod, classmethod)) else value for value in reached
         ]
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
-        del reached  # It may have a bound cache_clear.
         watch_caches(cached_functions)
         packed_function = packer.pack()
         values, objects = list_indirect_state(packer)

@@ -179,6 +179,22 @@ def mark_module_searches() -> None:
     vars(source_finder)["find_spec"] = mark_module_search(source_finder.find_spec)
 
 
+def chain_signal_handlers() -> None:
+    """Without the observer, the worker learns of a signal only if its handler precedes Python's."""
+    module: Any = sys.modules["_signal"]
+    set_handler = module.signal
+
+    def set_chained_handler(number: int, handler: Any) -> Any:
+        mask = module.pthread_sigmask(module.SIG_BLOCK, [number])
+        try:
+            return set_handler(number, handler)
+        finally:
+            library.mc_python_chain_signal_handlers()
+            module.pthread_sigmask(module.SIG_SETMASK, mask)
+
+    module.signal = set_chained_handler
+
+
 def set_variable(name: bytes, value: bytes | None) -> None:
     """os.environ is a copy, which lacks what the library sets for a unit's resources."""
     if value is None:
@@ -194,6 +210,7 @@ def run_worker(runs_script: bool) -> NoReturn:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
     share_script_definitions()
     mark_module_searches()
+    chain_signal_handlers()
     exempt_source_lines()
     worker = Worker()
     callbacks = (

@@ -13,10 +13,10 @@ Nothing compared the checkpoint with the declared outputs.
 
 ## Fix
 
-No checkpoint is stored while an output of any length exists outside it, and the model has it open, has extended it, or has
-written a part of a set of files. The status names `--checkpoint` and a shape as remedies. Adding such files silently would
-be wrong too: without a commit file, the output may be ahead of the restart file.
+A checkpoint has every declared output that is complete. None is stored while the model has extended one outside the
+patterns, or has one open that has contents: without a commit file, it may be ahead of the restart file. The status names the
+remedies.
 
 ## Cost
 
-Such a member starts from the beginning until the user follows the warning. So does one that only opens its output early.
+Such a member starts from the beginning until the user follows the warning. Other checkpoints grow by their outputs.

@@ -13,10 +13,9 @@ The alias was bound before `watch_caches` replaced the method.
 
 ## Fix
 
-The garbage collector finds such aliases, and those in variables are replaced. While any other exists, every call counts as
-one after a clearing.
+The garbage collector finds whether an alias exists. The cache then gets one miss, by a call that the function refuses, and a
+lower count of misses shows a clearing.
 
 ## Cost
 
-A scan of the heap when a cached function is first used. With an alias in a local variable, each call gets new worker
-processes.
+A scan of the heap when a cached function is first used. A function with `**keywords` is not watched in that way.

@@ -13,7 +13,7 @@ A stage reads an upstream directory that is also its own output, and does not ge
 
 ## Fix
 
-A member gets every file of such a directory; see ../tables/input_directory_loses_file_that_is_also_an_output.md.
+A directory that `input` names itself is staged whole, as a file is.
 
 ## Cost
 

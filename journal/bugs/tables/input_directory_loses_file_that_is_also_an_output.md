@@ -13,9 +13,11 @@ A file of an `--input` directory does not reach the model if it is also a declar
 
 ## Fix
 
-A member gets every file of its own directories. If it leaves one unchanged, the output is missing. If it appends to one, it
-fails, since the file may be old or an initial value; the message names both remedies.
+The file may be old, or an initial value. It is still withheld, and a member that tests for it, reads it or appends to it
+fails with both remedies. A directory that is itself the output is given whole. Staging every such file was tried first, and
+gave three new wrong answers: old_output_in_input_directory_keeps_its_tail.md and its two neighbours.
 
 ## Cost
 
-Old outputs in such a directory must be removed if the model appends to them, or requires them to be absent.
+Old outputs in such a directory must be removed if the program looks before it writes, as `cp`, gfortran and HDF5 do, or if
+the member is not observed.

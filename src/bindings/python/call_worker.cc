@@ -12,6 +12,7 @@
 #include "ensemble/context/value_sample.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/resources/unit_resources.h"
 #include "mpi/datatype/datatype.h"
 #include "wire/process_record.h"
@@ -218,6 +219,10 @@ int mc_python_replace_process() {
 // These two are for python/metacomm/_template.py, whose children inherit the record.
 void mc_python_attach_record() { ProcessRecord::Attach().SetMode(ProcessMode::kEnsemble); }
 int mc_python_begin_successor() { return ProcessRecord::Attach().BeginSuccessor() ? 1 : 0; }
+
+void mc_python_chain_signal_handlers() {
+  if (IsChainedSignal(SIGTERM)) RestoreDrainHandler();
+}
 
 int mc_python_begin_module_search() { return Observer::GetInstance().BeginModuleSearch() ? 1 : 0; }
 void mc_python_end_module_search() { Observer::GetInstance().EndModuleSearch(); }

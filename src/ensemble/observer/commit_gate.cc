@@ -142,7 +142,8 @@ void CommitGate::EndAttempt() {
   if (!rule_) return;
   should_hold_ = holds_commit_ = is_frozen_ = false;
   is_signaled_ = has_failed_answer_ = has_deferred_termination_ = false;
-  answering_process_ids_.clear();
+  answering_programs_.clear();
+  answered_programs_.clear();
   ReleaseThreads();
   rule_.reset();
   is_committed_ = may_commit_file_be_open_ = is_terminated_ = false;
@@ -155,14 +156,21 @@ void CommitGate::EndAttempt() {
 
 SignalAnswer CommitGate::GetAnswer() const {
   if (!is_signaled_) return SignalAnswer::kNone;
-  if (!answering_process_ids_.empty()) return SignalAnswer::kPending;
+  if (!answering_programs_.empty()) return SignalAnswer::kPending;
   return has_failed_answer_ ? SignalAnswer::kFailed : SignalAnswer::kComplete;
+}
+
+bool CommitGate::IsRepeatedProgram(pid_t thread_id) const {
+  return !answering_programs_.empty() && answered_programs_.contains(ReadProcessLink(thread_id, "exe")) &&
+         HasSignalHandler(thread_id, rule_->signal_number) &&
+         std::ranges::none_of(answering_programs_,
+                              [&](const auto& entry) { return IsThreadOf(entry.first, thread_id); });
 }
 
 // A script that has not got the signal would take the model's exit for the end of its step.
 bool CommitGate::ShouldHold(const Mutation& mutation) const {
   return is_frozen_ || (holds_commit_ && mutation.is_commit) ||
-         (is_signaled_ && answering_process_ids_.empty()) ||
+         (is_signaled_ && answering_programs_.empty()) ||
          (should_hold_ && serial_ > handled_serial_ && IsCommitComplete());
 }
 
@@ -208,6 +216,10 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
   }
   if (other_paths_.size() > kMaxOtherPathCount) is_committed_ = false;
   if (!mutation) return;
+  if (IsRepeatedProgram(thread_id)) {
+    has_failed_answer_ = true;
+    answering_programs_.clear();
+  }
   if (ShouldHold(*mutation)) {
     held_calls_[thread_id] = *std::move(mutation);
   } else {
@@ -283,14 +295,16 @@ void CommitGate::RecordSignal(int signal_number) {
   if (!rule_ || signal_number != rule_->signal_number || is_signaled_) return;
   for (const pid_t thread_id : callbacks_.list_threads()) {
     if (IsThreadOf(thread_id, thread_id) && HasSignalHandler(thread_id, signal_number))
-      answering_process_ids_.insert(thread_id);
+      answering_programs_[thread_id] = ReadProcessLink(thread_id, "exe");
   }
-  is_signaled_ = !answering_process_ids_.empty();
+  is_signaled_ = !answering_programs_.empty();
 }
 
 // A model may answer with the status 128 plus the signal's number, and the signal may end its wrapper.
 void CommitGate::RecordExit(pid_t thread_id, int status) {
-  if (answering_process_ids_.erase(thread_id) == 0) return;
+  const auto program = answering_programs_.extract(thread_id);
+  if (!program) return;
+  answered_programs_.insert(program.mapped());
   const int ending_signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
   has_failed_answer_ |= ending_signal > 0 && ending_signal < NSIG && ending_signal != rule_->signal_number;
 }

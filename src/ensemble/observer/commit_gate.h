@@ -37,7 +37,7 @@ struct CommitRequest {
 enum class SignalAnswer : uint8_t {
   kNone,
   kComplete,  // All have exited, and no file of the checkpoint can change any more.
-  kFailed,    // Likewise, but another signal has ended one of them.
+  kFailed,    // Likewise, but another signal has ended one of them, or one was started again.
   kPending,
 };
 
@@ -117,6 +117,8 @@ class CommitGate {
   void StartMutation(pid_t thread_id, Mutation mutation);
   void UpdateCommit(std::optional<pid_t> stopped_thread_id, bool has_written_commit_file);
   SignalAnswer GetAnswer() const;
+  // Whether the thread is of a program that has answered the signal, and was started again.
+  bool IsRepeatedProgram(pid_t thread_id) const;
   bool ShouldHold(const Mutation& mutation) const;
   // Continues the threads that need not be held any longer.
   void ReleaseThreads();
@@ -125,7 +127,8 @@ class CommitGate {
   std::optional<CommitRule> rule_;
   bool should_hold_ = false, holds_commit_ = false, is_frozen_ = false;
   bool is_signaled_ = false, has_failed_answer_ = false, has_deferred_termination_ = false;
-  std::set<pid_t> answering_process_ids_;
+  std::map<pid_t, std::string> answering_programs_;  // By process id.
+  std::set<std::string> answered_programs_;          // Of those that have exited.
   uint64_t handled_serial_ = 0, serial_ = 0;
   bool is_committed_ = false;  // Apart from the commit file, which may still be open.
   bool may_commit_file_be_open_ = false;

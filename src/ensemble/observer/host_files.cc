@@ -52,9 +52,10 @@ std::optional<Values> ReadSlot(const FileDescriptor& table, uint64_t key) {
   return slot.checksum == HashValues(slot.values, key) ? std::optional(slot.values) : std::nullopt;
 }
 
-void WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) {
+// Returns the errno value of a failure, or 0.
+int WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) {
   const Slot slot{values, HashValues(values, key)};
-  std::ignore = pwrite(table.get(), &slot, sizeof slot, GetSlotOffset(key));
+  return pwrite(table.get(), &slot, sizeof slot, GetSlotOffset(key)) < 0 ? errno : 0;
 }
 
 // The last value has five flags, the function in 11 bits, the revision in 16 bits, and the stamp.
@@ -275,6 +276,7 @@ std::optional<WriterMark> HostFiles::ReadMark(const std::string& resolved_path) 
 
 std::optional<WriterMark> HostFiles::UpdateMark(const std::string& resolved_path, const MarkUpdate& update) {
   const FileDescriptor table = OpenTable(marks_path_);
+  const int open_error_number = errno;
   const uint64_t key = ComputeMarkKey(resolved_path);
   const TimePoint deadline = GetMonotonicTime() + kMarkLockTimeout;
   bool is_locked = false;
@@ -284,8 +286,21 @@ std::optional<WriterMark> HostFiles::UpdateMark(const std::string& resolved_path
   // The lock's holder is a frozen writer, which has not left its mark yet.
   const std::optional<WriterMark> previous =
       is_locked ? ReadMarkSlot(table, key) : WriterMark{.is_running = true};
-  if (const std::optional<WriterMark> mark = update(previous)) WriteSlot(table, key, PackMark(*mark));
+  if (const std::optional<WriterMark> mark = update(previous)) {
+    const int error_number = table ? WriteSlot(table, key, PackMark(*mark)) : open_error_number;
+    if (error_number != 0) mark_error_number_ = error_number;
+  }
   return previous;
+}
+
+void HostFiles::ReserveMarkSpace() const {
+  if (const FileDescriptor table = OpenTable(marks_path_))
+    fallocate(table.get(), 0, 0, kSlotCount * sizeof(Slot));
+}
+
+int HostFiles::FinishWrites() {
+  journal_.RepeatFailedAppends();
+  return std::exchange(mark_error_number_, 0);
 }
 
 }  // namespace metacomm

@@ -36,6 +36,12 @@ class HostFiles : public FileEnvironment {
     return journal_.ContainsPath(resolved_path, is_shared);
   }
 
+  // Allocates the table of marks, so that it can be written when its file system is full.
+  void ReserveMarkSpace() const;
+  // Repeats the journal's failed writes. Returns the errno value with which a mark was lost since the
+  // previous call, or 0.
+  int FinishWrites();
+
  private:
   // Returns a descriptor that holds the lock until it is closed, unless the wait has timed out.
   FileDescriptor LockDigestSlot(const FileState& file) const;
@@ -46,6 +52,7 @@ class HostFiles : public FileEnvironment {
   const std::function<void()> on_progress_;
   FileDescriptor digests_;
   PathJournal journal_;
+  int mark_error_number_ = 0;
 };
 
 }  // namespace metacomm

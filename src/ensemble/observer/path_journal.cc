@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/files/file_system.h"
 #include "base/system/file_descriptor.h"
@@ -40,6 +41,24 @@ bool JournalFileContains(const std::string& path, ByteView key) {
   return contents.find(AsText(key)) != std::string::npos;
 }
 
+// Returns false for lack of space.
+bool AppendJournalKey(const std::string& directory, uint64_t key) {
+  const auto open_file = [file_path = GetJournalFilePath(directory, key)] {
+    return FileDescriptor(open(file_path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+  };
+  const auto is_full = [] { return errno == ENOSPC || errno == EDQUOT; };
+  FileDescriptor file = open_file();
+  if (!file) {
+    mkdir(GetParentDirectory(directory).c_str(), 0700);
+    if (mkdir(directory.c_str(), 0700) != 0 && is_full()) return false;
+    file = open_file();
+  }
+  if (!file) return !is_full();
+  const Bytes bytes = EncodeJournalKey(key);
+  const ssize_t size = write(file.get(), bytes.data(), bytes.size());
+  return size < 0 ? !is_full() : std::cmp_equal(size, bytes.size());
+}
+
 }  // namespace
 
 std::vector<std::string> PathJournal::ListDirectories(const std::string& path, bool is_shared, bool creates) {
@@ -56,25 +75,23 @@ void PathJournal::AppendPath(const std::string& path, bool is_shared) {
   const uint64_t key = ComputePathKey(path);
   if (appended_keys_.size() >= kMaxCachedJournalEntryCount) appended_keys_.clear();
   if (!appended_keys_.insert(key + (is_shared ? 1 : 0)).second) return;
-  const Bytes bytes = EncodeJournalKey(key);
   for (const std::string& directory : ListDirectories(path, is_shared, true)) {
-    const auto open_file = [file_path = GetJournalFilePath(directory, key)] {
-      return FileDescriptor(open(file_path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
-    };
-    FileDescriptor file = open_file();
-    if (!file) {
-      mkdir(GetParentDirectory(directory).c_str(), 0700);
-      mkdir(directory.c_str(), 0700);
-      file = open_file();
-    }
-    std::ignore = write(file.get(), bytes.data(), bytes.size());
+    if (!AppendJournalKey(directory, key) && failed_appends_.size() < kMaxCachedJournalEntryCount)
+      failed_appends_.emplace(key, directory);
   }
+}
+
+void PathJournal::RepeatFailedAppends() {
+  while (!failed_appends_.empty() &&
+         AppendJournalKey(failed_appends_.begin()->second, failed_appends_.begin()->first))
+    failed_appends_.erase(failed_appends_.begin());
 }
 
 bool PathJournal::ContainsPath(const std::string& path, bool is_shared) {
   const uint64_t key = ComputePathKey(path);
   return std::ranges::any_of(ListDirectories(path, is_shared, false), [&](const std::string& directory) {
-    return JournalFileContains(GetJournalFilePath(directory, key), EncodeJournalKey(key));
+    return failed_appends_.contains({key, directory}) ||
+           JournalFileContains(GetJournalFilePath(directory, key), EncodeJournalKey(key));
   });
 }
 

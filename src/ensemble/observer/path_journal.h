@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <unordered_set>
 #include <vector>
@@ -22,6 +23,8 @@ class PathJournal {
   void AppendPath(const std::string& path, bool is_shared);
   // With `is_shared`, those of other sites count too.
   bool ContainsPath(const std::string& path, bool is_shared);
+  // A path that a full file system has refused is known only to this object until then.
+  void RepeatFailedAppends();
 
  private:
   std::vector<std::string> ListDirectories(const std::string& path, bool is_shared, bool creates);
@@ -30,6 +33,7 @@ class PathJournal {
   const uint64_t run_id_;
   FenceDirectoryCache fence_directories_;
   std::unordered_set<uint64_t> appended_keys_;
+  std::set<std::pair<uint64_t, std::string>> failed_appends_;  // The key, and the journal's directory.
 };
 
 }  // namespace metacomm

@@ -88,6 +88,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_rt_sigtimedwait, kWaitForSignal, 1},
     {SYS_read, kReadSignal, 1, false, {{2, sizeof(signalfd_siginfo)}}},
+    {SYS_signalfd4, kCreateSignalDescriptor, 1},
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
     {SYS_prlimit64, kLimitProcessorTime, 2, false, {{1, RLIMIT_CPU}}},
     {SYS_ptrace, kTrace},

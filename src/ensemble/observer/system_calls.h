@@ -48,6 +48,7 @@ enum class Operation : uint8_t {
   kKill,
   kWaitForSignal,
   kReadSignal,  // If the descriptor is a signalfd.
+  kCreateSignalDescriptor,
   kSetParentDeathSignal,
   kLimitProcessorTime,  // The argument is the new limit, or null.
   kTrace,

@@ -21,6 +21,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/files/file_system.h"
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
@@ -65,8 +66,9 @@ struct FollowedDescriptor {
 struct Tracee {
   bool is_forking = false;
   bool is_in_call = false;                     // Its next stop at a call is that at the exit.
-  std::optional<SystemCallStop> checked_call;  // See PrivateFiles::HasLittleSpace.
-  std::optional<int> parked_status;            // Of the stop at which it waits for the fence.
+  std::optional<SystemCallStop> checked_call;  // See WriteMonitor::HasLittleSpace.
+  bool checks_writes = false;        // Of a thread of the rank. Those of other processes all do or do not.
+  std::optional<int> parked_status;  // Of the stop at which it waits for the fence.
   bool is_killed_by_job = false;
   std::optional<uint64_t> max_processor_seconds;  // The hard RLIMIT_CPU, if a tracee has set it.
   InterruptedCall interrupted_call;
@@ -75,6 +77,8 @@ struct Tracee {
   // While it is in sigwait(3), which takes a signal without a stop.
   std::optional<uint64_t> signal_information_address;
   std::optional<uint64_t> signal_buffer_address;  // While it reads from a signalfd.
+  bool has_signal_descriptor = false;       // For a signal that may stop it. It then stops at every call.
+  bool runs_other_program = false;          // It or an ancestor has called exec.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::optional<std::string> tested_path;   // See FileRules::TakeUnconfirmedPath.
@@ -133,6 +137,7 @@ class Tracer {
       if (UsesCodeView()) code_view_.AddInput(file, IsRankThread(rules_.thread_id()));
     });
     rules_.SetOpenFileCallback([this] { return ListOpenFiles(); });
+    files_.ReserveMarkSpace();
   }
 
   // Returns the reason if that fails.
@@ -280,11 +285,12 @@ class Tracer {
   }
 
   bool NeedsSteps(pid_t thread_id, const Tracee& tracee) const {
-    return tracee.is_forking || tracee.opening_path || tracee.tested_path || !tracee.descriptors.empty() ||
-           tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-           tracee.signal_information_address || tracee.signal_buffer_address || tracee.created_path ||
-           tracee.old_output_path || !tracee.old_output_descriptors.empty() ||
-           tracee.truncation_filter.is_installing() || commit_gate_.NeedsSteps(thread_id);
+    return tracee.is_forking || tracee.checks_writes || tracee.has_signal_descriptor || tracee.opening_path ||
+           tracee.tested_path || !tracee.descriptors.empty() || tracee.interrupted_call.is_writing() ||
+           tracee.redirection.is_active() || tracee.signal_information_address ||
+           tracee.signal_buffer_address || tracee.created_path || tracee.old_output_path ||
+           !tracee.old_output_descriptors.empty() || tracee.truncation_filter.is_installing() ||
+           commit_gate_.NeedsSteps(thread_id);
   }
 
   void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
@@ -361,8 +367,7 @@ class Tracer {
     for (const std::string& path : read_paths) rules_.OpenFile(path, O_RDONLY);
     if (rules_.HasReport()) page_.has_report = true;
     AttemptSnapshot snapshot = rules_.TakeSnapshot();
-    snapshot.is_disturbed |=
-        !interruption_.empty() || !unobservable_reason_.empty() || private_files_.has_storage_fault();
+    snapshot.is_disturbed |= !interruption_.empty() || !unobservable_reason_.empty() || writes_.has_fault();
     snapshot.abandoned_versions = abandoned_versions_;
     snapshot.termination_time = termination_time_;
     snapshot.has_unobserved_process = has_unobserved_process_;
@@ -388,7 +393,6 @@ class Tracer {
     if (page_.records_abandoned_files) fence_.KeepReleasedTokens();
     if (page_.is_in_attempt && !attempt_start_time_)
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
-    if (page_.is_in_attempt && !checks_writes_) checks_writes_ = private_files_.HasLittleSpace();
     rules_.SetRevision(page_.revision, page_.allows_changes);
     code_view_.SetRound(uint64_t{page_.code_round_high} << 32 | page_.code_round_low, page_.code_scope);
     rules_.SetFunctionId(page_.function_id);
@@ -400,6 +404,7 @@ class Tracer {
     for (auto& [thread_id, tracee] : tracees_) {
       LoseDescriptors(tracee);
       tracee.checked_call.reset();
+      tracee.checks_writes = false;
     }
     AttemptReport report = rules_.TakeReport();
     if (fence_.HasLostInheritedFiles())
@@ -408,6 +413,8 @@ class Tracer {
     if (!srun_refusal_.empty()) report.conflict = std::exchange(srun_refusal_, {});
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
+    writes_.RecordError(options_.table_directory, files_.FinishWrites());
+    report.storage_fault = writes_.TakeFault();
     report.keeps_redirected_file = append_redirection_.EndAttempt([this] { return ListOpenFiles(); });
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
@@ -500,8 +507,7 @@ class Tracer {
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
     if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
-    if (rules_.HasReport() || !interruption_.empty() || private_files_.has_storage_fault())
-      page_.has_report = true;
+    if (rules_.HasReport() || !interruption_.empty() || writes_.has_fault()) page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
     if (commit_gate_.IsHeld(thread_id)) return;
     if (binding == Binding::kNone || signal_number != 0)
@@ -515,6 +521,8 @@ class Tracer {
         child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0) {
       Tracee& child = tracees_[child_id];
       child.max_processor_seconds = parent.max_processor_seconds;
+      child.has_signal_descriptor |= parent.has_signal_descriptor && !IsThreadOf(child_id, child_id);
+      child.runs_other_program |= parent.runs_other_program;
       child.truncation_filter.InheritFrom(parent.truncation_filter);
     }
   }
@@ -605,9 +613,9 @@ class Tracer {
         tracee.signal_information_address = arguments[call.argument_index];
         return;
       case Operation::kReadSignal:
-        if (ReadDescriptorPath(thread_id, arguments[0]) == "anon_inode:[signalfd]")
-          tracee.signal_buffer_address = arguments[call.argument_index];
-        return;
+        return FollowSignalRead(thread_id, tracee, stop);
+      case Operation::kCreateSignalDescriptor:
+        return RecordSignalDescriptor(thread_id, tracee, arguments[call.argument_index]);
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
       case Operation::kLimitProcessorTime:
@@ -625,6 +633,25 @@ class Tracer {
       default:
         return;
     }
+  }
+
+  void FollowSignalRead(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
+    if (ReadDescriptorPath(thread_id, stop.arguments[0]) == "anon_inode:[signalfd]")
+      tracee.signal_buffer_address = stop.arguments[1];
+  }
+
+  // The filter stops only at the read of one signal. The runtime's own processes report their signals.
+  void RecordSignalDescriptor(pid_t thread_id, const Tracee& tracee, uint64_t mask_address) {
+    sigset_t mask{};
+    if ((!tracee.runs_other_program && !IsRankThread(thread_id)) ||
+        !ReadTraceeMemory(thread_id, mask_address, &mask, NSIG / 8))
+      return;
+    bool takes_outside_signal = false;
+    for (int number = 1; number < SIGRTMIN; ++number)
+      takes_outside_signal |=
+          (IsTerminationSignal(number) || IsWarningSignal(number)) && sigismember(&mask, number) == 1;
+    for (auto& [id, other] : tracees_)
+      other.has_signal_descriptor |= takes_outside_signal && (id == thread_id || IsThreadOf(id, thread_id));
   }
 
   void HandleViewedPathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
@@ -693,6 +720,23 @@ class Tracer {
     }
   }
 
+  // Whether a result may depend on a write to `path`.
+  bool IsWatchedPath(const std::string& path) const {
+    return page_.is_in_attempt && path.starts_with('/') &&
+           (private_files_.Contains(path) || !rules_.IsExempt(path));
+  }
+
+  // The thread is about to open `path` for writing, which in /dev/shm may be a mapped segment. Returns
+  // whether its writes are checked for that reason.
+  bool WatchWrites(pid_t thread_id, Tracee& tracee, const std::string& path) {
+    if (!IsWatchedPath(path) || (!private_files_.Contains(path) && path.starts_with("/dev/")) ||
+        !writes_.HasLittleSpace(GetParentDirectory(path)))
+      return false;
+    tracee.checks_writes |= IsRankThread(thread_id);
+    page_.has_report = checks_writes_ = true;
+    return true;
+  }
+
   void RecordSeenPath(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
                       const std::string& path) {
     uint64_t flags = stop.arguments[call.argument_index + 1];
@@ -714,7 +758,7 @@ class Tracer {
     if (page_.records_seen_files && page_.searching_thread_id != thread_id)
       RecordSeenPath(thread_id, stop, call, path);
     const auto follow_creation = [&] {
-      if (private_files_.Contains(path)) tracee.created_path = path;
+      if (WatchWrites(thread_id, tracee, path) || private_files_.Contains(path)) tracee.created_path = path;
     };
     switch (call.operation) {
       case Operation::kOpenWithStructure:
@@ -725,9 +769,11 @@ class Tracer {
         RedirectAppend(thread_id, tracee, call, path, static_cast<int>(flags));
         CopySharedInode(path, static_cast<int>(flags));
         // Fortran opens the files that exist with O_CREAT too, which takes no space.
-        if ((flags & O_CREAT) != 0 && private_files_.Contains(path) &&
-            ((flags & O_TRUNC) != 0 || access(path.c_str(), F_OK) != 0))
+        if ((flags & O_CREAT) != 0 && ((flags & O_TRUNC) != 0 || access(path.c_str(), F_OK) != 0)) {
           follow_creation();
+        } else if ((flags & O_ACCMODE) != O_RDONLY) {
+          WatchWrites(thread_id, tracee, path);
+        }
         if (page_.records_abandoned_files && private_files_.RecordExtension(path, static_cast<int>(flags)))
           page_.has_report = true;
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
@@ -758,6 +804,8 @@ class Tracer {
         [[fallthrough]];
       case Operation::kReadStatus:
       case Operation::kReadLink:
+        // rm(1) does not follow a link.
+        if (call.operation == Operation::kReadStatus && FollowsLink(stop)) private_files_.RecordLookup(path);
         return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(
@@ -779,6 +827,8 @@ class Tracer {
     if (tracee.is_in_call) {
       tracee.interrupted_call.HandleCallEntry(stop);
       if (checks_writes_) tracee.checked_call = stop;
+      if (tracee.has_signal_descriptor && stop.number_or_result == SYS_read)
+        FollowSignalRead(thread_id, tracee, stop);
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
                     ? std::next(entry)
@@ -790,9 +840,11 @@ class Tracer {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
       if (const std::optional<SystemCallStop> call = std::exchange(tracee.checked_call, {})) {
-        if (const std::optional<FailedWrite> write = FindFailedWrite(*call, stop))
-          private_files_.RecordWriteError(ReadDescriptorPath(thread_id, write->descriptor),
-                                          write->error_number);
+        const std::optional<FailedWrite> write = FindFailedWrite(*call, stop);
+        // A write to a pipe may be short for other reasons.
+        if (const std::string path = write ? ReadDescriptorPath(thread_id, write->descriptor) : "";
+            IsWatchedPath(path) && files_.ReadState(path).type != FileState::Type::kOther)
+          writes_.RecordError(path, write->error_number);
       }
       const auto result = static_cast<int>(stop.number_or_result);
       if (const auto address = std::exchange(tracee.signal_information_address, {}); address && result > 0) {
@@ -802,8 +854,10 @@ class Tracer {
         RecordSignal(thread_id, tracee, signal, *address != 0);
       }
       const std::optional<uint64_t> buffer_address = std::exchange(tracee.signal_buffer_address, {});
-      if (signalfd_siginfo entry{}; buffer_address && result > 0 &&
-                                    ReadTraceeMemory(thread_id, *buffer_address, &entry, sizeof entry)) {
+      signalfd_siginfo entry{};
+      for (size_t offset = 0; buffer_address && std::cmp_less(offset, result) &&
+                              ReadTraceeMemory(thread_id, *buffer_address + offset, &entry, sizeof entry);
+           offset += sizeof entry) {
         siginfo_t signal{};
         signal.si_signo = static_cast<int>(entry.ssi_signo);
         signal.si_code = entry.ssi_code;
@@ -821,7 +875,7 @@ class Tracer {
       if (std::optional<std::string> path = std::exchange(tracee.old_output_path, {}); path && result >= 0)
         tracee.old_output_descriptors[result] = std::move(*path);
       if (const std::optional<std::string> path = std::exchange(tracee.created_path, {}))
-        private_files_.RecordError(*path, -result);
+        writes_.RecordError(*path, -result);
     }
     if ((!tracee.descriptors.empty() || !tracee.old_output_descriptors.empty()) &&
         ++step_count_ > kMaxStepCount)
@@ -908,6 +962,8 @@ class Tracer {
     LoseDescriptors(tracee);
     tracee.mounts.reset();
     tracee.redirection = {};
+    tracee.has_signal_descriptor = false;
+    tracee.runs_other_program = true;
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
     if (path.empty() ? errno == EACCES
@@ -1033,7 +1089,7 @@ class Tracer {
   const TracerOptions options_;
   ObserverPage& page_;
   const bool has_filter_ = IsFilterSupported();
-  bool checks_writes_ = false;  // See PrivateFiles::HasLittleSpace.
+  bool checks_writes_ = false;  // See WriteMonitor::HasLittleSpace.
   HostFiles files_;
   FileRules rules_;
   CodeView code_view_;
@@ -1042,7 +1098,8 @@ class Tracer {
   FenceGuard fence_{page_.fence, files_, rules_, options_.run_id, options_.directories.temporary};
   AppendRedirection append_redirection_{files_, rules_, options_.directories};
   CopyOnWrite copy_on_write_;
-  PrivateFiles private_files_;
+  WriteMonitor writes_;
+  PrivateFiles private_files_{writes_};
   ProcessorBinding binding_;
   std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
   std::map<pid_t, Tracee> tracees_;       // By thread id.

@@ -35,6 +35,8 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
                          [](const ObservedFile& file) { return file.kind == Kind::kModule; });
   }
   if (report_.has_side_effects) process_files_.push_back({Kind::kSideEffect});
+  if (is_own_process && outcome.kind == ExecutionOutcome::Kind::kSuccess && !report_.storage_fault.empty())
+    outcome = {ExecutionOutcome::Kind::kHostFault, report_.storage_fault};
   for (const std::string* reason : {&report_.interruption, &report_.conflict, &report_.unobservable_reason}) {
     if (!reason->empty()) outcome = {ExecutionOutcome::Kind::kInterruption, *reason};
   }

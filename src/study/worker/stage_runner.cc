@@ -143,9 +143,9 @@ void StageRunner::AddUpstreamFiles(const LinkedMemberInput& member, const std::v
             NormalizeScratchPath((path.empty() ? target : target / path).native(), "input");
         if (!own_targets.insert(file_target).second)
           throw Error(ErrorCode::kInvalidArgument, "two input files have the target " + file_target);
-        // Results have no permissions, and a stage may build the program of the next one. A single file may
-        // be an output too, which the model updates in place.
-        if (path.empty()) {
+        // Results have no permissions, and a stage may build the program of the next one. What `input` names
+        // itself may be an output too, which the model updates in place.
+        if (path.empty() || scratch.IsReserved((target / "").lexically_normal().parent_path())) {
           scratch.AddContents(file_target, contents, /*is_executable=*/true);
         } else {
           scratch.AddDirectoryEntry(file_target, contents, /*is_executable=*/true);

@@ -1,16 +1,19 @@
 // Tells where a shell takes the characters of a cell for text.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 #include <vector>
 
 namespace metacomm {
 
-// Returns for each byte of `script`, and for its end, whether an insertion before it would be inside quotes,
-// a comment or a here-document, and outside any substitution. There, only IsQuotedMetacharacter matters.
-std::vector<bool> FindQuotedOffsets(std::string_view script);
+// kNone is also the inside of a substitution, and of a quoted script for another shell.
+enum class ShellQuoting : uint8_t { kNone, kSingle, kDouble, kComment, kHereDocument };
 
-bool IsShellMetacharacter(unsigned char byte);
-bool IsQuotedMetacharacter(unsigned char byte);
+// Returns the quoting of an insertion before each byte of `script`, and at its end.
+std::vector<ShellQuoting> FindShellQuoting(std::string_view script);
+
+// Whether a shell may interpret any character of `text` at such a position.
+bool HasShellMetacharacter(std::string_view text, ShellQuoting quoting);
 
 }  // namespace metacomm

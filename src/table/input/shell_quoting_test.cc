@@ -7,7 +7,9 @@
 namespace metacomm {
 namespace {
 
-bool IsMarkQuoted(std::string_view script) { return FindQuotedOffsets(script).at(script.find('@')); }
+bool IsMarkQuoted(std::string_view script) {
+  return FindShellQuoting(script).at(script.find('@')) != ShellQuoting::kNone;
+}
 
 TEST(ShellQuotingTest, FindsQuotesCommentsAndHereDocuments) {
   for (const std::string_view script :
@@ -16,7 +18,8 @@ TEST(ShellQuotingTest, FindsQuotesCommentsAndHereDocuments) {
     EXPECT_TRUE(IsMarkQuoted(script)) << script;
   for (const std::string_view script :
        {"echo @", "echo \"a\" @", "echo \"$(cat @)\"", "echo \"`cat @`\"", "# it's\necho @", "echo \\' @",
-        "cat <<END\nit's\nEND\necho @", "cat <<END\n$(cat @)\nEND", "echo $# @", "cat <<< a\necho @"})
+        "cat <<END\nit's\nEND\necho @", "cat <<END\n$(cat @)\nEND", "echo $# @", "bash -ec 'echo @'",
+        "eval \"a=@\"", "cat <<< a\necho @"})
     EXPECT_FALSE(IsMarkQuoted(script)) << script;
 }
 
@@ -26,7 +29,7 @@ TEST(ShellQuotingTest, TemplateOfScriptRefusesOnlyWhatTheShellInterprets) {
     const TextTemplate script(text, SelectFileSyntax(target, text, {"bash", "-e", "./run"}), target, columns);
     return !script.CheckCells({&cell, 1});
   };
-  EXPECT_TRUE(accepts_cell("run", "echo \"{name}\"", "Elk (north); 2"));
+  EXPECT_TRUE(accepts_cell("run", "echo \"{name}\"", "Elk's (north); 2"));
   EXPECT_FALSE(accepts_cell("run", "echo \"{name}\"", "$(id)"));
   EXPECT_FALSE(accepts_cell("run", "name={name}", "Elk River"));
   EXPECT_FALSE(accepts_cell("settings.sh", "name='{name}'", "it's"));

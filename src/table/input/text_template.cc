@@ -1,14 +1,15 @@
 #include "table/input/text_template.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <sstream>
 #include <utility>
 
 #include "base/error.h"
 #include "table/input/number_text.h"
-#include "table/input/shell_quoting.h"
 
 namespace metacomm {
 namespace {
@@ -166,6 +167,26 @@ std::optional<size_t> FindShellScript(const std::vector<std::string>& command, s
   return std::nullopt;
 }
 
+// Whether a shell among the words of `command`, or of the scripts in them, reads its commands from `path`.
+bool RunsScriptFile(const std::vector<std::string>& command, const std::filesystem::path& path) {
+  std::string text = fmt::to_string(fmt::join(command, " "));
+  std::ranges::replace_if(
+      text, [](char character) { return std::string_view(";&|()<\"'").find(character) != kNotFound; }, ' ');
+  std::istringstream words(text);
+  bool expects_script = false, expects_value = false;
+  for (std::string word; words >> word;) {
+    if (std::exchange(expects_value, false)) continue;
+    if (expects_script && word.find_first_of("-+") == 0) {
+      expects_value = !word.starts_with("--") && word.find_first_of("oO") != kNotFound;
+    } else if (expects_script && std::filesystem::path(word).lexically_normal() == path) {
+      return true;
+    } else {
+      expects_script = IsShellName(word) || word == "." || word == "source";
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string> FixedField::FormatCell(std::string_view cell) const {
@@ -273,11 +294,11 @@ TextTemplate::TextTemplate(std::string_view text, Syntax syntax, std::string sou
   // One letter stands for each cell.
   std::string script;
   for (const Placeholder& placeholder : placeholders_) script.append(placeholder.prefix).push_back('x');
-  const std::vector<bool> is_quoted = FindQuotedOffsets(script);
+  const std::vector<ShellQuoting> quotings = FindShellQuoting(script);
   size_t size = 0;
   for (Placeholder& placeholder : placeholders_) {
     size += placeholder.prefix.size();
-    placeholder.is_quoted = is_quoted[size++];
+    placeholder.quoting = quotings[size++];
   }
 }
 
@@ -306,7 +327,7 @@ std::vector<FixedField> TextTemplate::ListFixedFields() const {
 
 std::optional<size_t> TextTemplate::FindSoleColumn() const {
   if (placeholders_.size() != 1 || !suffix_.empty()) return std::nullopt;
-  const auto& [kind, field, prefix, is_quoted] = placeholders_[0];
+  const auto& [kind, field, prefix, quoting] = placeholders_[0];
   if (kind != Placeholder::Kind::kColumn || field.width > 0 || !prefix.empty()) return std::nullopt;
   return field.column_index;
 }
@@ -333,15 +354,14 @@ std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_
                          fmt::format("{} has a line break, but its field in {} has a fixed width",
                                      QuoteText(cell), source_name_)};
     }
-    if (syntax_ == Syntax::kShellScript && std::ranges::any_of(cell, IsShellMetacharacter)) {
+    if (syntax_ == Syntax::kShellScript && HasShellMetacharacter(cell, ShellQuoting::kNone)) {
       return CellProblem{
           field.column_index,
           fmt::format("the shell would interpret {} in {}; pass the cell as an argument, as in: "
                       "sh -c 'model \"$1\"' sh {{column}}",
                       QuoteText(cell), source_name_)};
     }
-    if (syntax_ == Syntax::kShellFile &&
-        std::ranges::any_of(cell, placeholder.is_quoted ? IsQuotedMetacharacter : IsShellMetacharacter)) {
+    if (syntax_ == Syntax::kShellFile && HasShellMetacharacter(cell, placeholder.quoting)) {
       return CellProblem{field.column_index,
                          fmt::format("the shell would interpret {} in the script {}; pass the cell as an "
                                      "argument, as in: sh SCRIPT {{column}}, and write \"$1\" in the script",
@@ -360,7 +380,7 @@ bool TextTemplate::RestrictsCells() const {
 
 std::string TextTemplate::Render(uint64_t unit_id, std::span<const std::string_view> cells) const {
   std::string text;
-  for (const auto& [kind, field, prefix, is_quoted] : placeholders_) {
+  for (const auto& [kind, field, prefix, quoting] : placeholders_) {
     std::string value;
     if (kind != Placeholder::Kind::kColumn) {
       value = std::to_string(kind == Placeholder::Kind::kSeed ? DeriveSeed(unit_id) : unit_id);
@@ -393,16 +413,8 @@ TextTemplate::Syntax SelectFileSyntax(const std::string& target, std::string_vie
     if (std::ranges::any_of(SplitText(line, ' '), IsShellName)) return select_syntax(true);
   }
   // A wrapper may source it.
-  if (path.has_extension() && IsShellName(path.extension().native().substr(1))) return select_syntax(true);
-  for (auto word = command.begin(); word != command.end(); ++word) {
-    if (!IsShellName(*word)) continue;
-    const auto script = std::find_if(word + 1, command.end(), [](const std::string& argument) {
-      return argument.find_first_of("-+") != 0;
-    });
-    if (script != command.end() && std::filesystem::path(*script).lexically_normal() == path)
-      return select_syntax(true);
-  }
-  return select_syntax(false);
+  const std::string extension = path.has_extension() ? path.extension().native().substr(1) : "";
+  return select_syntax(IsShellName(extension) || extension == "env" || RunsScriptFile(command, path));
 }
 
 std::vector<TextTemplate> ParseCommandTemplate(const std::vector<std::string>& command,

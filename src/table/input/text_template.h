@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "table/input/shell_quoting.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -63,7 +64,7 @@ class TextTemplate {
     Kind kind = Kind::kColumn;
     FixedField field;  // A width of zero is unlimited.
     std::string prefix;
-    bool is_quoted = false;  // In a kShellFile.
+    ShellQuoting quoting = ShellQuoting::kNone;  // In a kShellFile.
   };
 
   static std::optional<Placeholder> FindPlaceholder(std::string_view name, const NameIndex& columns);

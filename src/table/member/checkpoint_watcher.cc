@@ -28,8 +28,6 @@ constexpr Duration kWarningInterval = 30s;
 // A model may answer --checkpoint-signal for this long after a SIGTERM from outside, as by Slurm's default.
 constexpr Duration kTerminationGracePeriod = 30s;
 constexpr Duration kMinNodeCommitTimeout = 2s;
-// From the end of the processes that have answered the signal to that of the command.
-constexpr Duration kAnswerExitTimeout = 2s;
 
 // Whether a file is open for writing, or was when its writer was killed or failed.
 bool IsIncomplete(const NodeState& state, const FileVersion& version) {
@@ -154,16 +152,16 @@ bool CheckpointWatcher::PollSignal() {
   if (status.has_deferred_termination && !termination_time_) termination_time_ = GetMonotonicTime();
   if (status.answer == SignalAnswer::kComplete || status.answer == SignalAnswer::kFailed) {
     has_signaled_ = true;
-    const TimePoint now = GetMonotonicTime();
-    if (!answer_time_) answer_time_ = now;
-    if (status.is_holding && ListEntries().files == initial_files_) {
+    if (status.is_holding && (!IsSingleFile() || ListEntries().files == initial_files_)) {
       ReportWarning(
-          "--checkpoint-signal stores no checkpoint of some members, because only their script writes it; "
-          "give the script a trap for that signal");
+          "--checkpoint-signal stores no checkpoint of some members, because their script goes on to change "
+          "its "
+          "files; give the script a trap for that signal");
     }
-    // The script may have begun its next step, or a filter may still write the model's output.
+    // Several files are one state only if the script ends without changing any. It need not end once a single
+    // file is saved.
     if (status.is_holding || status.answer == SignalAnswer::kFailed ||
-        now > *answer_time_ + kAnswerExitTimeout)
+        (IsSingleFile() && saved_files_ != initial_files_ && ListEntries().files == saved_files_))
       return true;
   }
   if (!has_signaled_ && (state->is_host_ending || termination_time_)) {
@@ -193,7 +191,8 @@ void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
                           (has_signaled_ && GetEndingSignal(outcome) == signal_number);
   const bool has_answered_signal =
       gates.answer != SignalAnswer::kNone
-          ? gates.answer == SignalAnswer::kComplete
+          ? gates.answer == SignalAnswer::kComplete &&
+                (outcome.kind != CommandOutcome::Kind::kAborted || IsSingleFile())
           : has_exited && !gates.has_deferred_termination &&
                 (has_signaled_ || (signal_number != 0 && outcome.outside_signal == signal_number));
   // With several nodes, only PollNodeCommit knows the order of the writes.
@@ -321,30 +320,38 @@ std::optional<NodeState> CheckpointWatcher::QueryFiles(bool is_final) {
   return may_have_killed_writer ? std::nullopt : state;
 }
 
-bool CheckpointWatcher::OmitsGrowingOutput(const CheckpointEntries& entries, const NodeState& state) {
-  std::set<uint64_t> growing_inode_numbers = state.open_inode_numbers;
+// An output that the model still extends may be ahead of its restart file, or behind it.
+std::optional<FileVersions> CheckpointWatcher::ListOtherOutputs(const CheckpointEntries& entries,
+                                                                const NodeState& state) {
+  std::set<uint64_t> extended_inode_numbers;
   for (const std::string& path : state.snapshot.extended_paths)
-    growing_inode_numbers.insert(ReadFileVersion(path).inode_number);
-  for (const FileVersion& version : state.snapshot.abandoned_versions)
-    growing_inode_numbers.insert(version.inode_number);
+    extended_inode_numbers.insert(ReadFileVersion(path).inode_number);
   const std::set<std::string> unchanged_paths = scratch_.ListUnchangedOutputs();
+  FileVersions outputs;
   for (const auto& [pattern, declaration] : scratch_.value_outputs()) {
-    // A declared shape shows that the start is missing.
-    if (!declaration->has_variable_length) continue;
-    for (const std::string& path : ListMatchingFiles(scratch_path_, pattern)) {
-      if (entries.files.contains(scratch_.ResolveTarget(path)) || unchanged_paths.contains(path)) continue;
-      const bool is_file_set = declaration->kind == OutputKind::kFile && path != pattern;
-      if (!is_file_set && !state.snapshot.has_unobserved_process &&
-          !growing_inode_numbers.contains(ReadFileVersion(scratch_path_ / path).inode_number))
-        continue;
-      ReportWarning(
-          fmt::format("some members have no checkpoint, because it would lack the start of their output "
-                      "{0}; add --checkpoint '{1}', or declare the output's shape or size",
-                      declaration->name, declaration->file));
-      return true;
+    for (const std::string& name : ListMatchingFiles(scratch_path_, pattern)) {
+      const std::optional<std::filesystem::path> path =
+          FindPathBelow(std::filesystem::weakly_canonical(scratch_path_ / name), scratch_path_);
+      if (!path || entries.files.contains(*path) || unchanged_paths.contains(name)) continue;
+      const FileVersion version = ReadFileVersion(scratch_path_ / *path);
+      const bool is_extended = extended_inode_numbers.contains(version.inode_number);
+      const bool may_be_open = state.snapshot.has_unobserved_process || IsIncomplete(state, version);
+      if (!is_extended && !may_be_open) outputs[*path] = version;
+      if (!is_extended && (!may_be_open || version.size == 0)) continue;
+      const TimePoint now = GetMonotonicTime();
+      if (!growing_output_time_) growing_output_time_ = now;
+      if (is_extended || now > *growing_output_time_ + kMaxPollInterval) {
+        ReportWarning(fmt::format(
+            "some members have no checkpoint, because they are still writing their output {}; add "
+            "--checkpoint '{}' if "
+            "the model closes it at each checkpoint, or write it under another name and rename it at the end",
+            declaration->name, declaration->file));
+      }
+      return std::nullopt;
     }
   }
-  return false;
+  growing_output_time_.reset();
+  return outputs;
 }
 
 bool CheckpointWatcher::SaveFiles(bool is_final,
@@ -356,20 +363,25 @@ bool CheckpointWatcher::SaveFiles(bool is_final,
     // Without a commit file, a write shows only in the versions.
     if (!is_unchanged && entries.files == saved_files_) return true;
     const std::optional<NodeState> state = QueryFiles(is_final);
-    if (!state ||
-        std::ranges::any_of(entries.files,
-                            [&](const auto& file) { return IsIncomplete(*state, file.second); }) ||
-        OmitsGrowingOutput(entries, *state))
+    if (!state || std::ranges::any_of(entries.files,
+                                      [&](const auto& file) { return IsIncomplete(*state, file.second); }))
       return false;
-    const ArchivePaths paths = SelectArchivePaths(entries);
+    const std::optional<FileVersions> outputs = ListOtherOutputs(entries, *state);
+    if (!outputs) return false;
+    ArchivePaths paths = SelectArchivePaths(entries);
     uint64_t size = 0;
     for (const std::string& path : paths.files) size += entries.files.at(path).size;
+    for (const auto& [path, version] : *outputs) {
+      paths.files.push_back(path);
+      size += version.size;
+    }
     if (!session_.AdmitSize(size) || (!is_final && !session_.RequestUploadSlot())) return false;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
       const std::optional<NodeState> later_state = QueryFiles(is_final);
       // A single file that the model has replaced by a rename is still complete.
       return later_state &&
              std::ranges::none_of(versions, std::bind_front(IsIncomplete, std::cref(*later_state))) &&
+             ListOtherOutputs(entries, *later_state) == outputs &&
              (entries.files.size() == 1 || ListEntries().files == entries.files) &&
              (options_.signal_number != 0 ||
               !IsWrittenAfterTermination(versions, later_state->snapshot.termination_time));

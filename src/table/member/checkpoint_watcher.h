@@ -60,8 +60,8 @@ class CheckpointWatcher {
   bool SaveFiles(bool is_final, const std::function<bool(const CheckpointEntries&)>& is_unchanged);
   // Returns nullopt if no state can tell the incomplete files.
   std::optional<NodeState> QueryFiles(bool is_final);
-  // Whether a continued attempt would lack the start of an output. It then warns.
-  bool OmitsGrowingOutput(const CheckpointEntries& entries, const NodeState& state);
+  // Returns the complete outputs that are not among `entries`, or nullopt if one is still growing.
+  std::optional<FileVersions> ListOtherOutputs(const CheckpointEntries& entries, const NodeState& state);
   void ReportWarning(const std::string& warning);
   void ReportCommitWarning(std::string_view cause);
 
@@ -77,9 +77,9 @@ class CheckpointWatcher {
   uint64_t saved_serial_ = 0;  // See CommitStatus.
   bool is_holding_enabled_ = false;
   TimePoint next_hold_time_, next_warning_time_;
-  std::optional<NodeCommit> node_commit_;      // With a commit file and several nodes.
-  std::optional<TimePoint> termination_time_;  // When the observer has first withheld a SIGTERM.
-  std::optional<TimePoint> answer_time_;       // When the signaled processes had ended.
+  std::optional<NodeCommit> node_commit_;         // With a commit file and several nodes.
+  std::optional<TimePoint> termination_time_;     // When the observer has first withheld a SIGTERM.
+  std::optional<TimePoint> growing_output_time_;  // Since when an output has prevented each checkpoint.
   bool is_restored_ = false, has_saved_ = false, has_signaled_ = false, is_preempted_ = false;
   bool lists_other_processes_ = false;  // See NodeQuery.
   bool is_ended_cleanly_ =

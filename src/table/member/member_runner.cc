@@ -144,7 +144,7 @@ void MemberRunner::PrepareHost() {
     if (const auto& installed = command_files().installed;
         !installed.empty() && options_.cache && !Observer::GetInstance().is_active())
       pinned_executable_.emplace(fs::path(installed.front().file.source_path).lexically_normal(),
-                                 options_.table_directory);
+                                 installed.front().file.sha256, options_.table_directory);
   } catch (const std::runtime_error& error) {
     LogMessage(error.what());
   }
@@ -280,18 +280,34 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     keeps_output_links_ = true;
     return std::nullopt;
   }
-  if (result.kind == Kind::kSuccess && !report_.storage_fault.empty())
-    return ExecutionOutcome{Kind::kInterruption, report_.storage_fault};
+  // The probes have shown that the member's own directories have space again.
+  if (result.kind == Kind::kSuccess && !report_.storage_fault.empty()) {
+    const bool is_private =
+        report_.storage_fault.find(fs::path(directories_.private_path()).filename()) != std::string::npos;
+    return ExecutionOutcome{is_private ? Kind::kInterruption : Kind::kHostFault, report_.storage_fault};
+  }
   for (const std::string& target : scratch.ListExtendedOutputs(report_.output_appends)) {
     if (result.kind == Kind::kSuccess && !report_.private_overwrites.contains(scratch_prefix_ + target))
-      result = {
-          Kind::kFailure,
-          fmt::format("the model has appended to the old {0}, which is staged with a directory; remove that "
-                      "file, or add --input FILE:{0} if the output must begin with it",
-                      target)};
+      result = {Kind::kFailure, fmt::format("the model has appended to the old {0}, which is staged because "
+                                            "a link or a wildcard names it; remove that "
+                                            "file, or add --input FILE:{0} if the output must begin with it",
+                                            target)};
+  }
+  if (const auto target = scratch.FindMissedInput(report_.output_appends, WasObserved());
+      target && result.kind == Kind::kSuccess) {
+    result = {Kind::kFailure,
+              fmt::format("the model may need {0}, which it has not got from its input directory, because "
+                          "it is an output; remove that file if it is old, or add --input FILE:{0}",
+                          *target)};
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
-  if (pinned_executable_ && pinned_executable_->HasChangedDuringAttempt()) return std::nullopt;
+  if (pinned_executable_ && pinned_executable_->HasChangedDuringAttempt()) {
+    if (pinned_executable_->HasCopy()) return std::nullopt;
+    report_.conflict =
+        process.executable +
+        " has changed since the start of the run, and the site's directory had no "
+        "space for a copy. Restore the old build and repeat the command, or add --accept-changes";
+  }
   return result;
 }
 

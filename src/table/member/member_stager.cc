@@ -174,9 +174,10 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     const MemberInput::File& file = input.files[index];
     const SharedBytes contents =
         file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);
-    // A file that --input names itself may be an output too, which the model updates in place.
+    // A file or directory that --input names itself may be an output too, which the model updates in place.
     const auto names_file = [&](const MemberInputTemplate& option) {
-      return option.RenderTarget(unit_id, cells).lexically_normal() == file.target;
+      const std::string target = (option.RenderTarget(unit_id, cells) / "").lexically_normal().parent_path();
+      return scratch.IsReserved(target) && (file.target + '/').starts_with(target + '/');
     };
     if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0 ||
         (scratch.IsReserved(file.target) && std::ranges::any_of(input_templates_, names_file))) {

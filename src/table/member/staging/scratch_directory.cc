@@ -98,7 +98,18 @@ std::vector<std::string> ScratchDirectory::ListOldOutputs() const {
   paths.reserve(old_output_checksums_.size());
   for (const auto& [target, checksum] : old_output_checksums_)
     paths.push_back(fs::weakly_canonical(path_) / target);
+  for (const std::string& target : withheld_files_) paths.push_back(fs::weakly_canonical(path_) / target);
   return paths;
+}
+
+std::optional<std::string> ScratchDirectory::FindMissedInput(const std::map<std::string, bool>& appends,
+                                                             bool is_observed) const {
+  for (const std::string& target : withheld_files_) {
+    const auto append = appends.find(fs::weakly_canonical(path_) / target);
+    if (!files_.contains(target) && (!is_observed || (append != appends.end() && append->second)))
+      return target;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::string> ScratchDirectory::ListExtendedOutputs(
@@ -222,10 +233,7 @@ bool ScratchDirectory::ClaimTarget(const std::string& target) {
 }
 
 std::optional<std::string> ScratchDirectory::ClaimInputTarget(const std::string& target) {
-  return IsReserved(target) ? std::nullopt : ClaimFileTarget(target);
-}
-
-std::optional<std::string> ScratchDirectory::ClaimFileTarget(const std::string& target) {
+  if (IsReserved(target)) return std::nullopt;
   if (ClaimTarget(target)) return target;
   const auto output = linked_outputs_.find(target);
   return output != linked_outputs_.end() && ClaimTarget(output->second) ? std::optional(output->second)
@@ -239,7 +247,8 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
-  const std::optional<std::string> claimed_target = ClaimFileTarget(target);
+  if (IsReserved(target) && !files_.contains(target)) withheld_files_.insert(target);
+  const std::optional<std::string> claimed_target = ClaimInputTarget(target);
   if (!claimed_target) return;
   WriteNewFile(PrepareNewEntry(*claimed_target), contents, is_executable);
   own_files_.insert(*claimed_target);

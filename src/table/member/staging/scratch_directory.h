@@ -43,7 +43,7 @@ class ScratchDirectory {
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
   // Like AddContents, for a file of a directory. At the path of an output, it may be an input or an old
-  // version, so it is subject to ListUnchangedOutputs and ListExtendedOutputs.
+  // version, so it is withheld, and subject to FindMissedInput.
   void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
   // Call after adding the member's own files, and before the files to which the links lead. A link is left
   // out if an earlier file is at or below its target, or an output that may have an old version. One that is
@@ -84,11 +84,15 @@ class ScratchDirectory {
   bool IsOutput(const std::filesystem::path& path) const;
   // Returns the added files that match the glob of an output, unless the member has written them.
   std::set<std::string> ListUnchangedOutputs() const;
-  // Returns the absolute paths of the added outputs to which a link leads, or that have values.
+  // Returns the absolute paths of the added outputs to which a link leads, or that have values, and of
+  // the withheld files.
   std::vector<std::string> ListOldOutputs() const;
   // Returns the targets of those to which the member has appended. Where `appends` of the AttemptReport does
   // not tell, they have grown and still begin with their old contents.
   std::vector<std::string> ListExtendedOutputs(const std::map<std::string, bool>& appends) const;
+  // Returns a withheld file that the member may have looked for. `appends` is as above.
+  std::optional<std::string> FindMissedInput(const std::map<std::string, bool>& appends,
+                                             bool is_observed) const;
   // Returns the targets of the shared inodes that this or another member has modified. The attempt may then
   // have read wrong data. `is_observed` is whether the observer has seen all of its processes.
   std::vector<std::string> ListModifiedFiles(bool is_observed) const;
@@ -107,9 +111,7 @@ class ScratchDirectory {
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileAt(const std::string& target) const;
   std::vector<std::string> ListOutputsAt(const std::string& target) const;
-  // Returns where to add the file for `target`, or nullopt if ClaimTarget fails.
-  std::optional<std::string> ClaimFileTarget(const std::string& target);
-  // Also returns nullopt for an old output.
+  // Returns where to add the file for `target`, or nullopt if it is an old output or ClaimTarget fails.
   std::optional<std::string> ClaimInputTarget(const std::string& target);
   // Returns the absolute path at which to create a file or a link for `target`.
   std::string PrepareNewEntry(const std::string& target);
@@ -122,7 +124,7 @@ class ScratchDirectory {
   Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   const FileCache* cache_;
   RetainedTree* retained_tree_ = nullptr;
-  std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
+  std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_, withheld_files_;
   // The outputs to which targets lead. A member may read the old version through a link, or the new one.
   std::map<std::string, std::string> linked_outputs_;
   std::map<std::string, uint64_t> old_output_checksums_;  // By target; see ListOldOutputs.

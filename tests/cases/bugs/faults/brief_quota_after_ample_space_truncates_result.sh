@@ -2,7 +2,6 @@
 # As in brief_quota_of_other_process_truncates_result, but more than 1 GiB is free when the member starts.
 # Expected: no saved result lacks a day.
 # CONTROL=1 takes no space.
-# Expected failure: race
 [ -n "${IS_IN_NAMESPACES:-}" ] ||
   IS_IN_NAMESPACES=1 exec unshare $([ $EUID = 0 ] || echo --map-root-user) --mount bash "$0"
 source "$(dirname "$0")/../../lib/single_host.sh"
