@@ -443,3 +443,23 @@ def test_stage_on_several_nodes_is_checked(workspace):
     sites = [{"name": "home"} | hosts, {"name": "away", "command_prefix": ["env", "RAIN_FACTOR=2"]} | hosts]
     job = run_study(workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2)
     assert "does not reproduce a saved result" in job.read_output()
+
+
+@pytest.mark.parametrize("keeps_results", [False, True])
+def test_removed_data_file_is_refused_with_two_remedies(workspace, keeps_results):
+    path = workspace.write_file("data/levee.txt", "10\n")
+    script = f"{NONCE}; echo $(({{x}} + $(cat {path} || echo 0)))"
+    text = f'table = "rows.csv"\n[[stage]]\nname = "a"\ncommand = ["sh", "-c", "{script}"]\n{OUTPUTS}\n'
+    write_study(workspace, text, "x\n1\n2\n")
+    run_study(workspace)
+    os.remove(path)
+    output = run_study(workspace, "--accept-changes", expected_status=2).read_output()
+    assert "--stage a --units 0-1" in output and 'ignored_paths = ["data/levee.txt"]' in output
+    if keeps_results:
+        sites = [{"name": "local", "workers": 2}]
+        configuration = workspace.write_configuration(sites, ignored_paths=["data/levee.txt"])
+        job = run_study(workspace, "--accept-changes", configuration=configuration)
+    else:
+        workspace.run_metacomm("retry", "output", "--stage", "a", "--units", "0-1")
+        job = run_study(workspace, "--accept-changes")
+    assert [int(cell) for cell in list_cells(job, "a", "y")] == ([11, 12] if keeps_results else [1, 2])

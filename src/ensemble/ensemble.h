@@ -81,6 +81,12 @@ struct ResumePlan {
 struct EnsembleStage {
   std::string name;
   std::function<void(VariableScan&)> scan_code;
+  // Scans the contents of one of its staged ObservedFiles, unless it is large.
+  std::function<void(const std::string& path, VariableScan&)> scan_staged_file;
+  // Whether a job with these attributes has another definition of the stage, whose results no longer count.
+  std::function<bool(const std::string& stored_attributes)> has_other_definition;
+  uint64_t row_count = 0;
+  std::string row_file_directory;  // The hash of each row covers the files that its cells name there.
 };
 
 struct StageRow {

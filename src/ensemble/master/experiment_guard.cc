@@ -44,7 +44,9 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
   std::ranges::move(files_.CompareLegacyArgumentFiles(fingerprint), std::back_inserter(differences));
   // The user may have corrected the files of a site whose results are disputed, and retried those.
-  if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
+  // Or the results of a stage whose file is removed.
+  if (!AssessCompleteness(state).disputed_units.empty() || (IsStudy() && state.steering.acceptance_id != 0))
+    ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
   if (code.pin().ReadRevision() == 0) {
     for (std::string& difference : files_.ListChangedFiles(start_time)) {
@@ -121,7 +123,7 @@ std::string ExperimentGuard::GetResumeWarning() {
           "retry DIR --site {0}`",
           context_.job.sites[site].name);
     }
-    return environments_.warning();
+    return environments_.FormatWarning(IsStudy() ? "--recompute" : "--accept-changes");
   }
   return fmt::format(
       "--recompute has resumed revision {0}, which it began earlier; to compute its results again, use "
@@ -325,9 +327,10 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
 AdmissionVerdict ExperimentGuard::CheckWorkerCode(SiteIndex site, const AdmissionRequest& request) {
   const LogState& state = log_.state();
   std::vector<std::string> differences = files_.CompareStagedComponents(site, request.fingerprint);
-  const StageChanges changes = IsStudy() ? CompareStageWorker(ensemble_, state, environments_,
-                                                              context_.job.sites.at(site).name, request)
-                                         : StageChanges();
+  const StageChanges changes =
+      IsStudy() ? CompareStageWorker(ensemble_, state, environments_, context_.job.sites.at(site).name,
+                                     request, std::bind_front(&InputFileGuard::SelectStageVariables, &files_))
+                : StageChanges();
   if (state.steering.acceptance_id == 0)
     std::ranges::copy(changes.differences, std::back_inserter(differences));
   // Once the log has the new code, no later master would find the change.

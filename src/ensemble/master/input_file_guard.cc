@@ -111,7 +111,7 @@ std::vector<ObservedFile> InputFileGuard::ListSiteInputs(SiteIndex site) const {
   const bool is_master_site = site == context_.job.master_site;
   std::erase_if(files, [&](const ObservedFile& file) {
     const bool is_common_data = IsCommonMasterFile(file) && (is_master_site || !file.path.starts_with('/'));
-    return is_common_data || IsIgnored(file);
+    return is_common_data || ignored_paths_.Match(file.GetFilePath());
   });
   return files;
 }
@@ -122,10 +122,67 @@ InputFileGuard::Comparison InputFileGuard::CompareSiteInputs(SiteIndex site,
                            .host = request.host,
                            .revision = log_.state().generations.GetRevision(),
                            .files = request.changed_files.value()};
+  const auto listing = std::ranges::find(record.files, ObservedFile::Kind::kListing, &ObservedFile::kind);
+  if (listing != record.files.end()) {
+    for (const ObservedFile& file : record.files) {
+      if (file.kind == ObservedFile::Kind::kListing) stage_files_.MarkChangedFile(file);
+    }
+    const std::string difference = fmt::format("the files in the directory {}", listing->path);
+    LogMessage(difference + " have changed, so the stages that list it run again");
+    return {.differences = {difference}, .is_accepted = true};
+  }
   Comparison comparison = monitor_.CompareRecord(record, {.working_directory = request.working_directory});
   comparison.differences.resize(std::min(comparison.differences.size(), kMaxListedDifferenceCount));
   if (!comparison.differences.empty() && comparison.is_accepted) MarkChangedStages(record);
   return comparison;
+}
+
+std::set<std::string> InputFileGuard::SelectStageVariables(uint32_t stage_index,
+                                                           const std::set<std::string>& names) const {
+  // The master's progress thread reads these files. Larger data has no settings.
+  constexpr uint64_t kMaxDataSize = uint64_t{16} << 20, kMaxTotalSize = uint64_t{256} << 20;
+  constexpr size_t kMaxFileCount = 10'000;
+  const std::vector<ObservedFile> files = stage_files_.ListStageInputs(stage_index);
+  if (files.size() > kMaxFileCount) return names;
+  const std::filesystem::path directory = Observer::GetInstance().working_directory();
+  VariableScan scan(names);
+  uint64_t total_size = 0;
+  for (const ObservedFile& file : files) {
+    if (file.kind == ObservedFile::Kind::kStaged) {
+      ensemble_.stages[stage_index].scan_staged_file(file.path, scan);
+      continue;
+    }
+    const FileState state = ReadFileState(directory / file.path, true);
+    if (file.kind == ObservedFile::Kind::kData && state.size > kMaxDataSize) continue;
+    total_size += state.size;
+    if (state.type != FileState::Type::kRegular || total_size > kMaxTotalSize) return names;
+    try {
+      scan.ScanCode(ReadFile(directory / file.path));
+    } catch (const Error&) {
+      return names;
+    }
+  }
+  return scan.found_names();
+}
+
+// A stage that needs the file could not replace the results that it would lose.
+void InputFileGuard::CheckRemovedStageFile(const ObservedFile& file) const {
+  const LogState& state = log_.state();
+  for (const uint32_t index : stage_files_.ListUsingStages(file)) {
+    const EnsembleStage& stage = ensemble_.stages.at(index);
+    if (stage_files_.changed_stages().contains(index) ||
+        stage.has_other_definition(state.job.value().attributes) ||
+        SelectStageOutcomes(ensemble_, state, {index}).empty())
+      continue;
+    RefuseRun(
+        fmt::format("the file {0}, which the stage {1} has read, is removed. To compute that stage without "
+                    "it, run `metacomm "
+                    "retry DIR --stage {1} --units 0-{2}`, and repeat this command. To keep its results, put "
+                    "`{3}` at the top "
+                    "of the configuration",
+                    file.path, stage.name, stage.row_count - 1,
+                    ignored_paths_.FormatExtendedLine("ignored_paths", {file.path})));
+  }
 }
 
 void InputFileGuard::MarkChangedStages(const LoggedObservation& record) {
@@ -223,10 +280,17 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       }
     });
   }
+  std::error_code ignored_error;
+  const bool is_in_row_hashes =
+      !ensemble_.stages.empty() &&
+      std::filesystem::equivalent(ensemble_.stages.front().row_file_directory,
+                                  Observer::GetInstance().working_directory(), ignored_error);
   const auto add_difference = [&](const ObservedFile& file, const std::string& difference) {
     if (differences.size() < kMaxListedDifferenceCount) differences.insert(difference);
-    stage_files_.MarkChangedFile(file);
+    stage_files_.MarkChangedFile(file, is_in_row_hashes);
   };
+  // For a study that accepts changes: one file for each set of stages that have read it.
+  std::map<std::set<uint32_t>, ObservedFile> removed_files;
   visit_records([&](const LoggedObservation& record) {
     if (record.revision != log_.state().generations.GetRevision() ||
         IsSiteRetried(log_.state().contexts, record.site))
@@ -246,6 +310,9 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       if (!record.site.empty() && inputs.IsRemoved(record, file)) {
         if (removed_path_.empty()) removed_path_ = file.path;
         monitor_.RecordRemoval(record.site, file.path);
+        if (acceptance_id_ != 0 && !log_.state().steering.recomputes &&
+            file.kind == ObservedFile::Kind::kData)
+          removed_files.try_emplace(stage_files_.ListUsingStages(file), file);
       }
       // Whichever host has had the file, the master's program might go on with its defaults.
       if (record.site.empty() && record.is_origin_site && file.kind == ObservedFile::Kind::kData &&
@@ -262,6 +329,10 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
                   " was modified after the command had started; repeat the command to accept that");
     }
   });
+  removed_files.erase(std::set<uint32_t>());
+  for (const auto& [stage_indices, file] : removed_files) CheckRemovedStageFile(file);
+  for (const auto& [stage_indices, file] : removed_files)
+    add_difference(file, "the removed file " + file.path);
   return {differences.begin(), differences.end()};
 }
 

@@ -58,6 +58,10 @@ class InputFileGuard {
   // Scans this host's version of the programs and Python modules that units of earlier masters have used.
   void ScanUsedCode(VariableScan& scan) const;
 
+  // For a study that accepts changes: those of the variables that a file names which the stage has read. It
+  // returns all of them if it cannot tell.
+  std::set<std::string> SelectStageVariables(uint32_t stage_index, const std::set<std::string>& names) const;
+
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileComparator& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed.
@@ -82,6 +86,8 @@ class InputFileGuard {
   void ReadLoggedRecords();
   void ApplyLoggedRecord(LoggedObservation record);
   void MarkChangedStages(const LoggedObservation& record);
+  // Throws RunStopped unless each stage that has read the file runs again anyway.
+  void CheckRemovedStageFile(const ObservedFile& file) const;
   // Whether this host has other contents for a data file that every site of a study must have.
   bool IsChangedCommonFile(const LoggedObservation& record, const ObservedFile& file,
                            const std::set<std::string>& large_paths);

@@ -6,6 +6,27 @@
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
+namespace {
+
+// The job's own files change the names in a directory too. Beside those, only a later entry shows a change.
+bool HasForeignChange(const std::string& directory, Duration listing_time, const PathPatterns& ignored_paths,
+                      HostFiles& host_files) {
+  bool has_own_entry = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string path = entry->path();
+    if (ignored_paths.Match(path) || host_files.HasJournalEntry(path, true) || host_files.ReadMark(path)) {
+      has_own_entry = true;
+    } else if (const FileState state = host_files.ReadState(path);
+               state.type != FileState::Type::kDirectory && state.change_time > listing_time) {
+      return true;
+    }
+  }
+  return !has_own_entry;
+}
+
+}  // namespace
 
 std::vector<ObservedFile> ListChangedVersions(const ProcessContext& context,
                                               const std::vector<ObservedFile>& files) {
@@ -20,6 +41,10 @@ std::vector<ObservedFile> ListChangedVersions(const ProcessContext& context,
     if (file.kind == ObservedFile::Kind::kTestedPath) {
       if (exists != (file.digest != 0) && !host_files.HasJournalEntry(state.path, true))
         digest = exists ? 1 : 0;
+    } else if (file.kind == ObservedFile::Kind::kListing) {
+      if (state.type == FileState::Type::kDirectory &&
+          HasForeignChange(state.path, file.change_time, {context.job.ignored_paths, directory}, host_files))
+        digest = host_files.ComputeDigest(state);
     } else if (state.type == FileState::Type::kRegular && state.stamp != file.stamp) {
       digest = host_files.ComputeDigest(state);
     }

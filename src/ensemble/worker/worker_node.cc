@@ -252,7 +252,7 @@ void WorkerNode::ReleaseSpooledBatches() {
 
 uint64_t WorkerNode::EndExecution() {
   is_stalled_ = false;
-  running_time_ = resumed_time_ = {};
+  running_time_ = wait_time_ = resumed_time_ = {};
   restart_count_ = 0;
   hang_check_.reset();
   fence_wait_.reset();
@@ -495,8 +495,16 @@ Duration WorkerNode::GetMaxTickInterval() const {
 
 [[gnu::hot]] Duration WorkerNode::GetTickInterval() const {
   if (queued_count_ > 0 || stop_tick_count_ || fence_wait_) return kTickInterval;
-  return std::clamp(unit_timeout_.value_or(Duration::max()) - running_time_, kTickInterval,
-                    GetMaxTickInterval());
+  return std::clamp(
+      unit_timeout_.value_or(Duration::max()) - std::max<Duration>(running_time_ - wait_time_, 0s),
+      kTickInterval, GetMaxTickInterval());
+}
+
+void WorkerNode::AddWaitTime(Duration time, TimePoint now) {
+  if (!running_unit_ || time == 0s) return;
+  // A part may be that of the previous unit.
+  wait_time_ = std::min<Duration>(wait_time_ + time, now - start_time_);
+  if (hang_check_) hang_check_->time += time;
 }
 
 void WorkerNode::Tick(TimePoint now) {
@@ -512,7 +520,7 @@ void WorkerNode::Tick(TimePoint now) {
     BeginDrain();
     return AbandonUnit(ReturnReason::kUnstarted, "");
   }
-  if (!are_timeouts_stopped_ && unit_timeout_ && running_time_ > *unit_timeout_) {
+  if (!are_timeouts_stopped_ && unit_timeout_ && running_time_ - wait_time_ > *unit_timeout_) {
     return AbandonUnit(ReturnReason::kFailure,
                        fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
   }

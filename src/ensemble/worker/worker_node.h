@@ -120,6 +120,8 @@ class WorkerNode {
   bool needs_flush() const { return needs_flush_; }
   // Must be called after about GetTickInterval() while NeedsTick. Any other call may shorten that interval.
   void Tick(TimePoint now);
+  // Call it before Tick, with the time since the previous one in which the unit has waited for a transfer.
+  void AddWaitTime(Duration time, TimePoint now);
   bool NeedsTick() const { return running_unit_.has_value(); }
   Duration GetTickInterval() const;
   static constexpr Duration kTickInterval = 250ms;
@@ -211,6 +213,7 @@ class WorkerNode {
   TimePoint start_time_;
   TimePoint end_time_, busy_since_;     // Of the latest success, and of the units that ran back to back.
   Duration running_time_{};             // As of the latest tick.
+  Duration wait_time_{};                // The part of it that no timeout counts.
   std::optional<int> stop_tick_count_;  // Since a WorkerStop, or the discard of the running unit.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.
   Duration resumed_time_{};             // The progress of the checkpoint from which it started.

@@ -13,6 +13,7 @@
 #include "ensemble/worker/attempt_observation.h"
 #include "ensemble/worker/changed_versions.h"
 #include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/input_wait_clock.h"
 #include "ensemble/worker/member_processes.h"
 #include "ensemble/worker/peak_memory.h"
 #include "ensemble/worker/resources/unit_resources.h"
@@ -128,10 +129,10 @@ class WorkerProcess : private WorkerEnvironment {
                  .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
     node_.SetContextId(admission_.context_id());
     WatchDrainSignal();
-    if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(store_);
+    if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(input_waits_);
     if (ensemble.accept_blob_writer)
       ensemble.accept_blob_writer(std::bind_front(&StoreConnection::WriteFieldBlob, &store_));
-    if (ensemble.accept_shared_file_reader) ensemble.accept_shared_file_reader(shared_files_);
+    if (ensemble.accept_shared_file_reader) ensemble.accept_shared_file_reader(input_waits_);
   }
 
   [[noreturn]] void Run() {
@@ -279,6 +280,14 @@ class WorkerProcess : private WorkerEnvironment {
     });
   }
 
+  void ScheduleCheckTimeout(Duration timeout) {
+    check_timeout_timer_ = loop_.StartTimer(timeout, [this] {
+      if (const Duration wait_time = input_waits_.TakeWaitTime(); wait_time > 0s)
+        return ScheduleCheckTimeout(wait_time);
+      Update([&] { node_.BeginDrain(); });
+    });
+  }
+
   [[gnu::hot]] void ScheduleTick() {
     if (!node_.NeedsTick() || tick_interval_ <= node_.GetTickInterval()) return;
     if (tick_interval_ != Duration::max()) loop_.CancelTimer(tick_timer_);
@@ -289,6 +298,7 @@ class WorkerProcess : private WorkerEnvironment {
       if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
       Update([&] {
         FollowFence();
+        node_.AddWaitTime(input_waits_.TakeWaitTime(), GetMonotonicTime());
         node_.Tick(GetMonotonicTime());
       });
     });
@@ -326,7 +336,7 @@ class WorkerProcess : private WorkerEnvironment {
     observation_.EndAttempt(outcome);
     if (const TypePtr& type = outcome.result_type ? outcome.result_type : ensemble_.result_type;
         outcome.kind == ExecutionOutcome::Kind::kSuccess && HasStoredFields(*type))
-      outcome = StoreResultFields(store_, *type, result, outcome);
+      outcome = input_waits_.MeasureWait([&] { return StoreResultFields(store_, *type, result, outcome); });
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
       outcome = {ExecutionOutcome::Kind::kFailure,
                  fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
@@ -459,8 +469,8 @@ class WorkerProcess : private WorkerEnvironment {
     Observer::GetInstance().BeginFence(execution);
     ScheduleCheckTick();
     FlushFromComputeThread();
-    const auto timer =
-        loop_.StartTimer(unit_timeout_.value_or(365 * 24h), [this] { Update([&] { node_.BeginDrain(); }); });
+    input_waits_.TakeWaitTime();
+    if (unit_timeout_) ScheduleCheckTimeout(*unit_timeout_);
     is_computing_ = true;
     const std::optional<ExecutionOutcome> obstacle =
         resources_.BeginAttempt(task.unit_id, task.needs, true, lock);
@@ -485,7 +495,7 @@ class WorkerProcess : private WorkerEnvironment {
     lock.lock();
     resources_.EndAttempt(outcome, false, lock);
     if (outcome.kind != ExecutionOutcome::Kind::kSuccess) sample.reset();
-    loop_.CancelTimer(timer);
+    if (unit_timeout_) loop_.CancelTimer(check_timeout_timer_);
     loop_.CancelTimer(check_timer_);
     node_.EndCheck();
     EndFence(false);
@@ -569,6 +579,8 @@ class WorkerProcess : private WorkerEnvironment {
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
       is_computing_ = true;
       SelectStageRow(unit.input);
+      // A fold of a study is no unit of the user's.
+      if (ensemble_.find_stage_row && !stage_row_) node_.StopTimeouts();
       if (std::optional<ExecutionOutcome> obstacle =
               resources_.BeginAttempt(unit.id, node_.needs(), false, lock)) {
         resources_.EndAttempt(*obstacle, false, lock);
@@ -658,6 +670,7 @@ class WorkerProcess : private WorkerEnvironment {
   UnitResources resources_;
   SharedFileClient shared_files_;
   StoreConnection store_;
+  InputWaitClock input_waits_{store_, shared_files_};
   CheckpointSession checkpoints_;
   SiteClient client_;
   uint32_t revision_ = 0;  // In which this worker was admitted.
@@ -666,7 +679,7 @@ class WorkerProcess : private WorkerEnvironment {
   bool is_computing_ = false;
   bool is_awaiting_verdict_ = false;
   uint64_t deferred_hash_ = 0;  // Of the description for which units run before the verdict.
-  EventLoop::TimerId tick_timer_, check_timer_;
+  EventLoop::TimerId tick_timer_, check_timer_, check_timeout_timer_;
   Duration tick_interval_ = Duration::max();  // Of tick_timer_, while it runs.
 };
 

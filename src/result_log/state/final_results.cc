@@ -11,6 +11,8 @@ void FinalResults::ApplyRecord(const FinalityRecord& record) {
     }
   }
   final_units.Insert(record.final_units);
+  if (conditional_units.empty() && !final_units.empty())
+    earlier_unit_count = final_units.ranges().back().second;
   final_units.Erase(record.conditional_units);
   final_units.Erase(record.reopened_units);
   conditional_units.Erase(record.final_units);

@@ -32,8 +32,11 @@ struct FinalResults {
   RangeSet final_units;                  // The log refuses to withdraw them.
   // They were final, and a command may have changed their inputs or their selection. Only that withdraws one.
   RangeSet conditional_units;
+  // The end of final_units when conditional_units was last empty. Each later unit is newer than those
+  // results.
+  uint64_t earlier_unit_count = 0;
   bool operator==(const FinalResults&) const = default;
-  METACOMM_FIELDS(commands, final_units, conditional_units)
+  METACOMM_FIELDS(commands, final_units, conditional_units, earlier_unit_count)
 
   // Whether no repetition with other values may replace the unit.
   bool IsProtected(uint64_t unit_id) const {

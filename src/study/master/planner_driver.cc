@@ -54,7 +54,7 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
       const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
       const auto field_index = member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0;
       if (field_index && is_lost) planner_.HandleLostField(blob.unit_id, *field_index);
-      if (field_index && !is_lost) planner_.HandleUnavailableField(blob.unit_id, *field_index);
+      if (field_index && !is_lost) planner_.HandleUnavailableField(blob.unit_id, *field_index, input.now);
     }
   }
   if (input.priorities) {

@@ -7,6 +7,7 @@
 #include "ensemble/master/run_stopped.h"
 #include "result_log/state/completeness.h"
 #include "store/master_store.h"
+#include "store/store_location.h"
 #include "study/summaries/summary_files.h"
 
 namespace metacomm {
@@ -71,6 +72,7 @@ std::optional<uint32_t> StudySource::FindUnitStage(uint64_t unit_id) const {
 }
 
 void StudySource::DescribeSites(PlannerStepInput& input) {
+  const JobDescription& job = master_.context.job;
   input.survey = adapter_.SurveySites(open_unit_count_, input.now);
   input.expects_checks = input.survey.sites.size() > 1 || master_.log.state().contexts.contexts().size() > 1;
   input.replaceable_units = ReadCheckRecord<RangeSet>(master_.log.state(), kReplaceableRowsRecordName);
@@ -80,6 +82,8 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
     site.store_capacity = usage.capacity;
     site.has_refused_write = !usage.refused_field.empty();
     site.refused_field = usage.refused_field;
+    // A store on a host that has left the site does not come back during this launch.
+    site.unavailability_timeout = HasUnservedStore(job, index) ? 2 * job.reissue_timeout : job.stall_timeout;
   }
 }
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/clock.h"
+
 namespace metacomm {
 
 // What the planner knows of a site.
@@ -23,6 +25,8 @@ struct PlannerSite {
   uint64_t unit_count = UINT64_MAX;      // Those that it holds, whether queued, running or unsaved.
   bool has_usable_workers = true;        // Otherwise they are yet to start, or between two allocations.
   std::string refused_field;             // With has_refused_write.
+  // For how long readers try a blob that its store does not deliver, if nothing can stand for it.
+  Duration unavailability_timeout = Duration::max();
   bool operator==(const PlannerSite&) const = default;
 
   // Whether its data is computed again where it is needed.

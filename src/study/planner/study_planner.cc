@@ -22,6 +22,9 @@ constexpr uint64_t kMinBoundUnitsPerWorker = 2;
 // A member whose result is this much larger than its inputs runs with its data group.
 constexpr double kMinResultToInputRatio = 8;
 
+// After this long without a report, an unavailable field has been read again.
+constexpr Duration kMaxUnavailabilityGap = 10min;
+
 using SiteContactState = PlannerSite::Contact;
 using BlobState = StoredDataTracker::Blob::State;
 
@@ -200,16 +203,18 @@ void StudyPlanner::ApplyFinalityRecord(const FinalityRecord& record) {
 
 bool StudyPlanner::HasRewrittenFiles(MemberId member) const {
   const uint32_t unit_id = members_.GetMember(member).unit_id;
+  // A saved result has outlasted its sources of that time, also if their side effects were not yet known.
+  const uint64_t min_source_id = std::max<uint64_t>(
+      unit_id, final_results_.conditional_units.Contains(unit_id) ? final_results_.earlier_unit_count : 0);
   bool has_later_source = false;
   for (const uint32_t stage_index : graph_.GetNode(member.stage_index).upstream_stages) {
     if (!side_effect_stages_.contains(stage_index)) continue;
     graph_.ForEachRow(member, [&](StageRowId row) {
       const MemberTracker::Member& source = members_.GetMember(graph_.GetSource(row, stage_index));
       has_later_source |= members_.GetRowVerdict(row) == Verdict::kPass &&
-                          source.state == MemberState::kCommitted && source.unit_id > unit_id;
+                          source.state == MemberState::kCommitted && source.unit_id >= min_source_id;
     });
   }
-  // A final result has outlasted that source before its side effects were known.
   return has_later_source && final_results_.commands && !final_results_.final_units.Contains(unit_id);
 }
 
@@ -333,13 +338,18 @@ void StudyPlanner::HandleLostField(uint64_t unit_id, uint32_t field_index) {
   summaries_.UpdateMember(*member);
 }
 
-void StudyPlanner::HandleUnavailableField(uint64_t unit_id, uint32_t field_index) {
+void StudyPlanner::HandleUnavailableField(uint64_t unit_id, uint32_t field_index, TimePoint now) {
   const std::optional<MemberId> member = FindMember(unit_id);
   if (!member) return RemoveUnit(unit_id);
   UpdateStates();
-  if (members_.GetMember(*member).unit_id != unit_id || unrestorable_members_.contains(*member) ||
-      side_effect_stages_.contains(member->stage_index))
-    return;
+  if (members_.GetMember(*member).unit_id != unit_id) return;
+  if (unrestorable_members_.contains(*member) || side_effect_stages_.contains(member->stage_index)) {
+    const SiteIndex site = members_.GetMember(*member).site;
+    if (site >= sites_.size() || sites_[site].contact != SiteContactState::kReachable) return;
+    auto& [first_time, latest_time] = unavailability_times_.try_emplace(*member, now, now).first->second;
+    if (now - std::exchange(latest_time, now) > kMaxUnavailabilityGap) first_time = now;
+    if (now - first_time < sites_[site].unavailability_timeout) return;
+  }
   data_.MarkUnavailable(*member, field_index);
   WithdrawOpenReaders(*member, field_index);
   summaries_.UpdateMember(*member);
@@ -904,11 +914,14 @@ std::string StudyPlanner::DescribeUnrestorableMembers() const {
   const auto needed_entry = std::ranges::find_if(
       unrestorable_members_, [&](const auto& entry) { return LacksDemandedField(entry.first); });
   if (needed_entry == unrestorable_members_.end()) return {};
-  const auto is_deleted = [&](MemberId member) {
+  const auto has_blob = [&](MemberId member, const auto& accepts_blob) {
     return std::ranges::any_of(graph_.GetNode(member.stage_index).stored_fields, [&](uint32_t field_index) {
       const StoredDataTracker::Blob& blob = data_.GetBlob(member, field_index);
-      return blob.demand_count > 0 && blob.state == BlobState::kReleased;
+      return blob.demand_count > 0 && accepts_blob(blob);
     });
+  };
+  const auto is_deleted = [&](MemberId member) {
+    return has_blob(member, [](const auto& blob) { return blob.state == BlobState::kReleased; });
   };
   const auto& [first_member, failure] = *needed_entry;
   RangeSet rows;
@@ -927,10 +940,19 @@ std::string StudyPlanner::DescribeUnrestorableMembers() const {
   const char* cause = kCauses.at(static_cast<size_t>(failure.cause));
   if (is_deleted(first_member)) {
     return fmt::format(
-        "the deleted temporary data of {} is needed again, and {}. The saved results are unchanged. To "
-        "replace "
-        "them and those that depend on them, repeat the command with --accept-changes",
+        "the deleted temporary data of {} is needed again, and {}. Those rows keep their results. "
+        "To replace them and those that depend on them, repeat the command with --accept-changes",
         description, cause);
+  }
+  if (has_blob(first_member,
+               [](const auto& blob) { return blob.is_unavailable && blob.state == BlobState::kPresent; })) {
+    return fmt::format(
+        "the store of its site does not deliver the data of {}, and {}. Repair the store or configure its "
+        "host "
+        "again, and repeat the command. Or `metacomm retry DIR --stage {} --units {}` replaces that result "
+        "and "
+        "those that depend on it",
+        description, cause, stage_name, FormatUnitList(rows));
   }
   return fmt::format(
       "the stored data of {} is lost, and {}; `metacomm retry DIR --stage {} --units {}` replaces that "

@@ -60,8 +60,9 @@ class StudyPlanner {
 
   // ---- Events that the log lacks. ----
   void HandleLostField(uint64_t unit_id, uint32_t field_index);
-  // The field cannot be read for now. If no repetition can stand for it, its readers try it again.
-  void HandleUnavailableField(uint64_t unit_id, uint32_t field_index);
+  // The field cannot be read for now. If no repetition can stand for it, its readers try it again, up to
+  // PlannerSite::unavailability_timeout.
+  void HandleUnavailableField(uint64_t unit_id, uint32_t field_index, TimePoint now);
   // `stranded_units` are leased only to sites that are not reachable.
   void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
   // Calls SetSites and DeferUnits. An overdue site becomes suspected once its work cannot wait any longer.
@@ -235,6 +236,8 @@ class StudyPlanner {
   std::vector<MemberId> ended_repetitions_;
   bool has_unneeded_repetitions_ = false;  // Perhaps.
   std::map<MemberId, RestorationFailure> unrestorable_members_;
+  // The first and the latest report of an unavailable field that nothing can stand for.
+  std::map<MemberId, std::pair<TimePoint, TimePoint>> unavailability_times_;
   FinalResults final_results_;
   RangeSet discarded_units_;
   std::set<uint32_t> side_effect_stages_;

@@ -29,6 +29,23 @@ void DefineStagedFiles(const StudyDefinition& study, EnsembleDefinition& ensembl
   };
 }
 
+void ScanStagedFile(const StageDefinition& stage, const std::string& path, VariableScan& scan) {
+  const MemberDefinition& definition = stage.job.definition;
+  for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
+    for (const InputFile& file : *files) {
+      if (!path.ends_with(file.target) ||
+          QualifyStagedName(stage.name, DescribeStagedFile(file, files == &definition.shared_inputs).path) !=
+              path)
+        continue;
+      if (file.is_inline()) {
+        scan.ScanCode(AsText(file.contents));
+      } else {
+        scan.ScanFile(file.source_path);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 MemberDefinition MergeStageFiles(const StudyDefinition& study) {
@@ -64,7 +81,17 @@ EnsembleDefinition DefineStudyEnsemble(const StudyDefinition& study, std::mutex&
       const std::scoped_lock lock(mutex);
       ScanMemberCode(stage.job.definition, scan);
     };
-    ensemble.stages.push_back({stage.name, scan_code});
+    const auto scan_staged_file = [&](const std::string& path, VariableScan& scan) {
+      const std::scoped_lock lock(mutex);
+      ScanStagedFile(stage, path, scan);
+    };
+    const auto has_other_definition = [index = ensemble.stages.size(),
+                                       checksum = stage.checksum](const std::string& attributes) {
+      const std::vector<uint64_t> checksums = ListStageChecksums(attributes);
+      return index >= checksums.size() || checksums[index] != checksum;
+    };
+    ensemble.stages.push_back({stage.name, scan_code, scan_staged_file, has_other_definition,
+                               stage.unit_count(), stage.job.working_directory});
   }
   ensemble.make_shared_input = [&](Bytes& output) {
     const std::scoped_lock lock(mutex);

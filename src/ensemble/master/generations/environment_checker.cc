@@ -251,10 +251,8 @@ std::optional<EnvironmentRecord> EnvironmentChecker::AdmitWorker(SiteIndex site,
                            epoch,
                            state_.launch_epoch};
   if (const Names names = ListDifferences(record.digests, worker.digests); !names.empty()) {
-    warning_ = fmt::format(
-        "workers of site {} keep the values of {} with which the revision began there; to use the current "
-        "ones, add --accept-changes or list them in live_variables",
-        site_name, FormatVariableNames(names));
+    kept_values_ = fmt::format("workers of site {} keep the values of {} with which the revision began there",
+                               site_name, FormatVariableNames(names));
   }
   const EnvironmentRecord* binding_record = FindBindingRecord(site_name, request);
   if (binding_record == nullptr) return record;
@@ -263,6 +261,12 @@ std::optional<EnvironmentRecord> EnvironmentChecker::AdmitWorker(SiteIndex site,
   // No logged function names the differing variables. One that this launch adds gets their current values.
   if (!restores_values_) record.digests = worker.digests;
   return record;
+}
+
+std::string EnvironmentChecker::FormatWarning(std::string_view option) const {
+  if (kept_values_.empty()) return {};
+  return fmt::format("{}; to use the current ones, add {} or list them in live_variables", kept_values_,
+                     option);
 }
 
 }  // namespace metacomm

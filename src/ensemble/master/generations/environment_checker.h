@@ -55,8 +55,9 @@ class EnvironmentChecker {
   std::optional<EnvironmentRecord> AdmitWorker(SiteIndex site, const AdmissionRequest& request,
                                                uint64_t epoch);
 
-  // Names the variables whose current values workers have not got, or is empty.
-  const std::string& warning() const { return warning_; }
+  // Names the variables whose current values workers have not got, and the `option` that applies them,
+  // or is empty.
+  std::string FormatWarning(std::string_view option) const;
 
   using Names = std::set<std::string>;
   // Omits live_variables.
@@ -81,7 +82,7 @@ class EnvironmentChecker {
   NamedVariables named_variables_, added_variables_;  // Of the code at the start, and of CheckNewCode.
   NamedVariables used_variables_;
   const bool restores_values_;
-  std::string warning_;
+  std::string kept_values_;  // The subject of FormatWarning.
 };
 
 }  // namespace metacomm

@@ -123,7 +123,7 @@ TEST_F(EnvironmentCheckerTest, CorrectionAppliesUntilThereIsAResultOrACheckpoint
   checkpoint_id_ = ComputeEnvironmentId(ComputeVariableDigests(second));
   BeginLaunch(false);
   EXPECT_EQ(StartWorker(0, first), second);
-  EXPECT_NE(checker_->warning().find("$HIDDEN"), std::string::npos);
+  EXPECT_NE(checker_->FormatWarning("--accept-changes").find("$HIDDEN"), std::string::npos);
 }
 
 TEST_F(EnvironmentCheckerTest, RepeatedRecomputationKeepsItsRevisionForAnUnnamedVariable) {

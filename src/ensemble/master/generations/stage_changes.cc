@@ -3,7 +3,23 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "ensemble/context/environment.h"
+
 namespace metacomm {
+namespace {
+
+// Terminals, editors and desktops set these for each of their windows or sessions.
+bool IsSessionVariable(const std::string& name) {
+  return MatchesVariable(
+      {"GNOME_TERMINAL_*", "KONSOLE_*",       "SHELL_SESSION_ID", "ITERM_*",        "KITTY_*",
+       "WEZTERM_*",        "ALACRITTY_*",     "TILIX_ID",         "TERMINATOR_*",   "ZELLIJ*",
+       "WT_SESSION",       "WSL_INTEROP",     "VSCODE_*",         "JPY_*",          "RSTUDIO_*",
+       "GIT_ASKPASS",      "SESSION_MANAGER", "INVOCATION_ID",    "JOURNAL_STREAM", "SYSTEMD_EXEC_PID",
+       "MANAGERPID"},
+      name);
+}
+
+}  // namespace
 
 RangeSet SelectStageOutcomes(const EnsembleDefinition& ensemble, const LogState& state,
                              const std::set<uint32_t>& stage_indices) {
@@ -16,7 +32,8 @@ RangeSet SelectStageOutcomes(const EnsembleDefinition& ensemble, const LogState&
 
 StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogState& state,
                                 const EnvironmentChecker& environments, const std::string& site_name,
-                                const AdmissionRequest& request) {
+                                const AdmissionRequest& request,
+                                const StageVariableSelector& select_variables) {
   StageChanges changes;
   const uint32_t current_revision = state.generations.GetRevision();
   const auto add_change = [&](uint32_t stage_index, uint32_t revision, std::string difference) {
@@ -36,6 +53,9 @@ StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogSta
     changed_variables =
         environments.ListDifferences(variables->second.digests, request.launch_environment->digests);
   std::erase_if(changed_variables, IsSearchOrLocaleVariable);
+  // RefuseUnnamedVariables decides the others.
+  if (!changed_variables.empty())
+    changed_variables = NamedVariables(ensemble.scan_code).SelectNames(changed_variables);
   for (uint32_t index = 0; index < ensemble.stages.size(); ++index) {
     const EnsembleStage& stage = ensemble.stages[index];
     if (code != state.fingerprints.end()) {
@@ -47,7 +67,8 @@ StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogSta
         add_change(index, code->second.revision, differences.front());
     }
     if (changed_variables.empty()) continue;
-    const std::set<std::string> names = NamedVariables(stage.scan_code).SelectNames(changed_variables);
+    std::set<std::string> names = NamedVariables(stage.scan_code).SelectNames(changed_variables);
+    if (names.empty()) names = select_variables(index, changed_variables);
     if (!names.empty()) {
       add_change(index, variables->second.revision,
                  fmt::format("${}, which the stage {} names", *names.begin(), stage.name));
@@ -66,6 +87,7 @@ std::string RefuseUnnamedVariables(const EnsembleDefinition& ensemble, const Job
     return "";
   const EnvironmentRecord& record = entry->second;
   std::set<std::string> names = environments.ListDifferences(record.digests, worker.digests);
+  std::erase_if(names, IsSessionVariable);
   std::set<std::string> scanned_names = names;
   std::erase_if(scanned_names, IsSearchOrLocaleVariable);
   if (!scanned_names.empty()) {

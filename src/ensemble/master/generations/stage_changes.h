@@ -17,9 +17,13 @@ struct StageChanges {
   RangeSet outdated_units;               // Of the stages that use it, up to those workers' revision.
   std::vector<std::string> differences;  // Those that concern outdated_units.
 };
+// Returns those of the variables that the stage may read, although its own code does not name them.
+using StageVariableSelector =
+    std::function<std::set<std::string>(uint32_t stage_index, const std::set<std::string>& names)>;
 StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogState& state,
                                 const EnvironmentChecker& environments, const std::string& site_name,
-                                const AdmissionRequest& request);
+                                const AdmissionRequest& request,
+                                const StageVariableSelector& select_variables);
 
 // Any stage may read a variable that none names, so the site's results cannot be kept under another value.
 // Returns the refusal of a worker that would compute with one, or an empty string.

@@ -15,6 +15,11 @@ std::string GetLibraryName(const ObservedFile& file) {
   return file.kind == ObservedFile::Kind::kModule && size != std::string::npos ? name.substr(0, size) : "";
 }
 
+// It may also be a file of the system, which has no use by a stage.
+bool IsDirectoryListing(const ObservedFile& file) {
+  return file.kind == ObservedFile::Kind::kListing && !file.IsFullDigest();
+}
+
 }  // namespace
 
 std::vector<ObservedFile> StageFileIndex::ExtractUses(LoggedObservation& record) {
@@ -31,6 +36,7 @@ std::vector<ObservedFile> StageFileIndex::AddRecord(const LoggedObservation& rec
   if (stage_count_ == 0) return {};
   if (std::exchange(revision_, record.revision) != record.revision) {
     stage_indices_.clear();
+    row_uses_.clear();
     records_.clear();
     side_effect_stages_.clear();
     kept_libraries_.clear();
@@ -48,6 +54,7 @@ std::vector<ObservedFile> StageFileIndex::AddRecord(const LoggedObservation& rec
   if (keeps_records_ && !record.site.empty() && !record.files.empty()) records_.push_back(record);
   std::erase_if(uses, [&](const ObservedFile& use) {
     if (use.path == kSideEffectUsePath) return !side_effect_stages_.insert(use.digest).second;
+    if (use.stamp == kRowUseStamp) return !row_uses_.emplace(ComputePathKey(use.path), use.digest).second;
     if (HasUsed(use.digest, use.path)) return true;
     stage_indices_.emplace(ComputePathKey(use.path), use.digest);
     return false;
@@ -56,16 +63,18 @@ std::vector<ObservedFile> StageFileIndex::AddRecord(const LoggedObservation& rec
 }
 
 std::vector<ObservedFile> StageFileIndex::ListSiteInputs(const std::string& site, uint32_t revision) const {
-  std::map<std::string_view, const ObservedFile*> versions;
+  std::map<std::string_view, ObservedFile> versions;
   for (const LoggedObservation& record : records_) {
     if (record.site != site || record.revision != revision) continue;
     for (const ObservedFile& file : record.files) {
-      if (file.IsStageInput() && file.kind != ObservedFile::Kind::kStaged) versions[file.path] = &file;
+      if (file.IsStageInput() && file.kind != ObservedFile::Kind::kStaged) versions[file.path] = file;
+      if (IsDirectoryListing(file) && !ListUsingStages(file).empty())
+        (versions[file.path] = file).change_time = record.time;
     }
   }
   std::vector<ObservedFile> files;
-  for (const auto& [path, file] : versions) {
-    if (!file->IsOwnPath()) files.push_back(*file);
+  for (auto& [path, file] : versions) {
+    if (!file.IsOwnPath()) files.push_back(std::move(file));
   }
   return files;
 }
@@ -96,10 +105,43 @@ std::vector<std::string> StageFileIndex::MarkReplacedLibraries(const LoggedObser
   return paths;
 }
 
-void StageFileIndex::MarkChangedFile(const ObservedFile& file) {
+std::vector<ObservedFile> StageFileIndex::ListStageInputs(uint32_t stage_index) const {
+  std::set<std::string_view> paths;
+  std::vector<ObservedFile> files;
+  for (const LoggedObservation& record : records_) {
+    for (const ObservedFile& file : record.files) {
+      const std::string path = file.GetFilePath();
+      if (file.is_input() &&
+          (HasUsed(stage_index, path) || row_uses_.contains({ComputePathKey(path), stage_index})) &&
+          paths.insert(file.path).second)
+        files.push_back(file);
+    }
+  }
+  return files;
+}
+
+std::set<uint32_t> StageFileIndex::ListUsingStages(const ObservedFile& file) const {
+  std::set<uint32_t> stage_indices;
   const auto [begin, end] = stage_indices_.equal_range(ComputePathKey(file.GetFilePath()));
-  if (begin == end) MarkAllStages();
-  for (auto entry = begin; entry != end; ++entry) changed_stages_.insert(entry->second);
+  for (auto entry = begin; entry != end; ++entry) stage_indices.insert(entry->second);
+  return stage_indices;
+}
+
+std::vector<uint32_t> StageFileIndex::ListRowUses(uint64_t key) const {
+  std::vector<uint32_t> stage_indices;
+  for (auto use = row_uses_.lower_bound({key, 0}); use != row_uses_.end() && use->first == key; ++use)
+    stage_indices.push_back(use->second);
+  return stage_indices;
+}
+
+void StageFileIndex::MarkChangedFile(const ObservedFile& file, bool is_in_row_hashes) {
+  if (stage_count_ == 0) return;
+  const uint64_t key = ComputePathKey(file.GetFilePath());
+  const std::vector<uint32_t> row_stages = ListRowUses(key);
+  if (!stage_indices_.contains(key) && row_stages.empty()) MarkAllStages();
+  changed_stages_.merge(ListUsingStages(file));
+  if (!is_in_row_hashes) changed_stages_.insert(row_stages.begin(), row_stages.end());
+  changed_keys_.insert(key);
 }
 
 void StageFileIndex::MarkAllStages() {
@@ -108,15 +150,23 @@ void StageFileIndex::MarkAllStages() {
 
 std::vector<LoggedObservation> StageFileIndex::EndRevision(uint32_t revision) {
   const std::set<uint32_t> changed_stages = std::exchange(changed_stages_, {});
+  const std::set<uint64_t> changed_keys = std::exchange(changed_keys_, {});
   std::vector<LoggedObservation> records = std::exchange(records_, {});
   if (stage_count_ == 0) return {};
   if (revision != revision_ || changed_stages.size() == stage_count_) return {LoggedObservation()};
   for (LoggedObservation& record : records) {
     for (const ObservedFile& file : std::exchange(record.files, {})) {
       const size_t file_count = record.files.size();
-      const auto [begin, end] = stage_indices_.equal_range(ComputePathKey(file.GetFilePath()));
-      for (auto entry = begin; entry != end && (file.IsStageInput() || file.IsFullDigest()); ++entry) {
-        if (!changed_stages.contains(entry->second)) record.files.push_back(file.MakeStageUse(entry->second));
+      const auto keep_uses = [&](const auto& stage_indices, uint64_t stamp) {
+        for (const uint32_t index : stage_indices) {
+          if (!changed_stages.contains(index))
+            record.files.emplace_back(file.MakeStageUse(index)).stamp = stamp;
+        }
+      };
+      if (const uint64_t key = ComputePathKey(file.GetFilePath());
+          (file.IsStageInput() || file.kind == ObservedFile::Kind::kListing) && !changed_keys.contains(key)) {
+        keep_uses(ListUsingStages(file), 0);
+        keep_uses(ListRowUses(key), kRowUseStamp);
       }
       if (record.files.size() > file_count || file.kind == ObservedFile::Kind::kOutput)
         record.files.push_back(file);

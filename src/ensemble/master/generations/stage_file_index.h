@@ -9,6 +9,9 @@ namespace metacomm {
 
 class StageFileIndex {
  public:
+  // The stamp of a kStageUse by a row whose cells name the file.
+  static constexpr uint64_t kRowUseStamp = 1;
+
   // Removes the files of the kind kStageUse from `record`, and returns them.
   static std::vector<ObservedFile> ExtractUses(LoggedObservation& record);
 
@@ -20,7 +23,8 @@ class StageFileIndex {
   std::vector<ObservedFile> AddRecord(const LoggedObservation& record, std::vector<ObservedFile> uses);
 
   bool HasSideEffects(uint32_t stage_index) const { return side_effect_stages_.contains(stage_index); }
-  // Returns the latest version of each input and tested path of the site, apart from the staged files.
+  // Returns the latest version of each input, tested path and listing that a stage has used at the site,
+  // apart from the staged files. The change_time of a listing is when it was logged.
   std::vector<ObservedFile> ListSiteInputs(const std::string& site, uint32_t revision) const;
 
   // A library of `record` replaces one if it has the same name, and other contents, as one with which the
@@ -28,8 +32,14 @@ class StageFileIndex {
   // returns those libraries' paths.
   std::vector<std::string> MarkReplacedLibraries(const LoggedObservation& record,
                                                  const std::vector<ObservedFile>& uses);
-  // A file that no stage is known to have used changes all stages.
-  void MarkChangedFile(const ObservedFile& file);
+  // Returns the inputs of the stage at any site, each once.
+  std::vector<ObservedFile> ListStageInputs(uint32_t stage_index) const;
+  // Without those of which only rows have used it that name it.
+  std::set<uint32_t> ListUsingStages(const ObservedFile& file) const;
+
+  // A file that no stage is known to have used changes all stages. With `is_in_row_hashes`, the rows that
+  // name it run again by themselves.
+  void MarkChangedFile(const ObservedFile& file, bool is_in_row_hashes = false);
   void MarkStage(uint32_t stage_index) { changed_stages_.insert(stage_index); }
   void MarkAllStages();
   const std::set<uint32_t>& changed_stages() const { return changed_stages_; }
@@ -38,12 +48,15 @@ class StageFileIndex {
   std::vector<LoggedObservation> EndRevision(uint32_t revision);
 
  private:
+  std::vector<uint32_t> ListRowUses(uint64_t key) const;
   bool HasUsed(uint32_t stage_index, const std::string& path) const;
 
   const size_t stage_count_;
   bool keeps_records_ = false;
   uint32_t revision_ = 0;
   std::unordered_multimap<uint64_t, uint32_t> stage_indices_;  // By the ComputePathKey of a file.
+  std::set<std::pair<uint64_t, uint32_t>> row_uses_;           // Likewise, those with kRowUseStamp.
+  std::set<uint64_t> changed_keys_;
   std::vector<LoggedObservation> records_;
   bool takes_kept_files_ = false;  // The revision has no record of the master yet.
   std::multimap<std::pair<std::string, std::string>, ObservedFile> kept_libraries_;  // By site and name.
