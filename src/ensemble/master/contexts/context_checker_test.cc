@@ -532,6 +532,18 @@ TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {
   EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
 }
 
+TEST_F(ContextCheckerTest, HeldUnitWaitsWhileThePeerRepeatsThatOfAnotherContext) {
+  site_view_.has_side_effects = true;
+  StartBothSites("2");
+  Update();
+  Admit(kAway, "3");
+  Save(kAway, "3", {20, 21});
+  Update();
+  now_ += 60s;
+  Update();
+  EXPECT_TRUE(Save(kAway, "3", {20, 21}).empty());
+}
+
 TEST_F(ContextCheckerTest, SiteThatComputesEveryUnitIsNotHeld) {
   site_view_.has_side_effects = true;
   Admit(kAway, "2");
