@@ -246,6 +246,20 @@ bool ContextCheck::AwaitsPeer(const Obstacles& obstacles) const {
          });
 }
 
+void ContextCheck::ReportLastingObstacle(const CheckScope& scope) {
+  Comparison& comparison = GetComparison(scope);
+  const TimePoint now = registry_.progress().now;
+  if (context().units.empty() || !scope.HasRunAtOtherSite() || scope.FindPeer() != nullptr ||
+      registry_.MayGetPeer()) {
+    comparison.peer_absence_time.reset();
+  } else if (!comparison.peer_absence_time) {
+    comparison.peer_absence_time = now;
+  }
+  comparison.is_reported |=
+      comparison.has_other_inputs || now > comparison.peer_absence_time.value_or(now) + kAbsentSiteTimeout ||
+      (scope.HasSideEffects() && context().record.is_resume && scope.FindPeer() == nullptr);
+}
+
 // No scope that lacks an agreement can be compared now.
 bool ContextCheck::Conclude(Obstacles obstacles) {
   ContextRecord record = context().record;
@@ -259,10 +273,9 @@ bool ContextCheck::Conclude(Obstacles obstacles) {
   bool may_be_refused = false;
   std::erase_if(obstacles, [&](const auto& entry) {
     const CheckScope scope = GetScope(entry.first);
-    const bool is_impossible = scope.HasSideEffects() && record.is_resume;
-    Comparison& comparison = GetComparison(scope);
-    comparison.is_reported |= comparison.has_other_inputs || (is_impossible && scope.FindPeer() == nullptr);
-    const bool is_final = is_impossible && scope.FindPeer() == nullptr && !registry_.MayGetPeer();
+    ReportLastingObstacle(scope);
+    const bool is_final =
+        scope.HasSideEffects() && record.is_resume && scope.FindPeer() == nullptr && !registry_.MayGetPeer();
     may_be_refused |= is_final && !has_live_variables && scope.stage() == nullptr;
     // The user has declared that no result depends on them.
     if (!has_live_variables || !(has_round_ended || is_final)) return false;

@@ -87,7 +87,9 @@ class ContextCheck {
     Duration retry_interval{};
     std::optional<CheckedUnit> unit;  // For the next attempt.
     uint64_t unit_generation = 0;     // In which it was loaded.
-    int loss_count = 0;               // Of its attempts.
+    std::optional<TimePoint>
+        peer_absence_time;  // Since which it has had an obstacle, and could expect no peer.
+    int loss_count = 0;     // Of its attempts.
     bool uses_held_unit = false;
     bool has_other_inputs = false;  // A saved unit has been repeated with files of a later call.
     bool is_reported = false;       // The user has been told of its obstacle.
@@ -149,6 +151,8 @@ class ContextCheck {
   // ---- context_check.cc ----
   void AcceptEqualContext();
   void RecordOutcome(const Reproduction::Outcome& outcome);
+  // Makes Describe name the scope's obstacle before the round's end, if waiting is unlikely to remove it.
+  void ReportLastingObstacle(const CheckScope& scope);
   // Returns whether a verdict is still expected.
   bool Conclude(Obstacles obstacles);
   // Returns false unless it has given the context a verdict.

@@ -544,6 +544,23 @@ TEST_F(ContextCheckerTest, HeldUnitWaitsWhileThePeerRepeatsThatOfAnotherContext)
   EXPECT_TRUE(Save(kAway, "3", {20, 21}).empty());
 }
 
+TEST_F(ContextCheckerTest, SiteWithoutAPossiblePeerIsNamedLongBeforeTheEnd) {
+  site_view_.has_side_effects = true;
+  Admit(kHome, "1");
+  Save(kHome, "1", {0, 5});
+  Update();
+  job_.sites[kHome].worker_count = 0;
+  activities_[kHome].has_worker = false;
+  Relaunch();
+  Admit(kAway, "2");
+  Save(kAway, "2", {5, 6});
+  Save(kAway, "2", {6, 7});
+  Update();
+  now_ += 16s;
+  Update();
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("was not checked")));
+}
+
 TEST_F(ContextCheckerTest, SiteThatComputesEveryUnitIsNotHeld) {
   site_view_.has_side_effects = true;
   Admit(kAway, "2");

@@ -161,7 +161,8 @@ void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& h
     // The peer may be repeating another context's unit, which has its own timeout.
     const bool awaits_other_check = registry_.repeated_units().size() > registry_.repeated_units().count(id);
     // The reference will be the first result of the master's site, however slow that is.
-    if (!held.start_time || awaits_other_check || (!has_reference && master_view.session && master_view.worker_count > 0))
+    if (!held.start_time || awaits_other_check ||
+        (!has_reference && master_view.session && master_view.worker_count > 0))
       held.start_time = now;
     const bool is_overdue = now > *held.start_time + 2 * registry_.GetStageTimeout(origin_site);
     const bool is_repeating = registry_.repeated_units().contains(id) && has_task(context);
