@@ -82,6 +82,18 @@ void BlobDirectory::AppendBlobFiles(const std::string& store_path, std::vector<B
   }
 }
 
+bool HasServedStore(const ProcessContext& context) {
+  const EarlierStores stores = ListEarlierStores(context);
+  const auto is_served = [&](const std::string& path) {
+    const BlobDirectory directory(GetPosixFileSystem(), path);
+    bool has_owner = false;
+    TryStorageOperation([&] { has_owner = directory.ReadOwners().contains(context.host); });
+    return has_owner || directory.ReadToken(context.rank) != 0;
+  };
+  return is_served(GetStoreDirectory(context)) || std::ranges::any_of(stores.owned_paths, is_served) ||
+         std::ranges::any_of(stores.foreign_paths, is_served);
+}
+
 std::vector<std::string> BlobDirectory::ListPaths(bool includes_foreign_paths) const {
   std::vector<std::string> paths = {path_};
   std::ranges::copy(earlier_stores_.owned_paths, std::back_inserter(paths));

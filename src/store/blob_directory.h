@@ -20,6 +20,9 @@ struct BlobFile {
 // The path of a temporary file, and its size.
 using UnfinishedWrite = std::pair<std::string, uint64_t>;
 
+// Whether the gateway of `context` has had a store on this host, in any launch.
+bool HasServedStore(const ProcessContext& context);
+
 // The methods block, and throw the errors of FileSystem unless stated otherwise.
 class BlobDirectory {
  public:

@@ -62,7 +62,7 @@ int RunClean(const std::string& output_directory, bool removes_shared_stores) {
                     output_directory, stores.job().GetOriginLocation()));
   }
   const CleanReport report = CleanStores(stores, removes_shared_stores);
-  RecordCleanedFields(output_directory);
+  if (report.errors.empty()) RecordCleanedFields(output_directory);
   fmt::print("Removed {} of stored fields.\n", FormatSize(static_cast<double>(report.removed_size)));
   if (report.has_shared_stores) {
     fmt::print(

@@ -20,6 +20,7 @@
 #include "launcher/process/replay_tracer.h"
 #include "launcher/process/startup_watchdog.h"
 #include "liveness/liveness_timing.h"
+#include "store/blob_directory.h"
 #include "wire/directory_layout.h"
 #include "wire/rank_restart.h"
 
@@ -138,8 +139,16 @@ NodeAgent::Process& NodeAgent::AddProcess(const ProcessRange& range, ProcessRole
                    .data_directory = GetDataDirectory(options_, role, index),
                    .is_reissued = role == ProcessRole::kWorker && job_.mpi_reissue.is_enabled()};
   if (role == ProcessRole::kMaster || role == ProcessRole::kReplica) CreateHolderSlot(process);
-  process.is_idle_spare = role == ProcessRole::kGateway &&
-                          job_.sites[job_.GetSiteIndex(options_.plan.site)].IsSpareGateway(index);
+  if (role == ProcessRole::kGateway) {
+    const SiteIndex site = job_.GetSiteIndex(options_.plan.site);
+    process.is_idle_spare = job_.sites[site].IsSpareGateway(index) &&
+                            !HasServedStore({.job = job_,
+                                             .site = site,
+                                             .rank = index,
+                                             .host = options_.plan.host,
+                                             .data_directory = process.state.data_directory,
+                                             .run = options_.run});
+  }
   if (!process.is_idle_spare) QueueStart(process);
   return process;
 }

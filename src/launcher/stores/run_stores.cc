@@ -58,7 +58,8 @@ std::vector<StoreEndpoint> RunStores::ListLocalEndpoints(const StoreLocation& lo
   std::vector<StoreEndpoint> endpoints = {
       {.path = path,
        .is_owned = is_in_output_directory || IsStoreOwner(job(), location),
-       .is_in_output_directory = is_in_output_directory}};
+       .is_in_output_directory = is_in_output_directory,
+       .setting_path = is_in_output_directory ? "" : location.directory}};
   // A replica's directory has no such store, and neither has one that has adopted the run.
   if (std::error_code is_missing;
       is_in_output_directory && !location.directory.empty() &&
@@ -102,7 +103,8 @@ StoreEndpoint RunStores::FindRemoteEndpoint(StoreLocation location) {
   }
   return {.host = location.host,
           .path = GetStoreDirectory(location, local_stores_.run_id, ""),
-          .is_owned = is_owned};
+          .is_owned = is_owned,
+          .setting_path = location.directory};
 }
 
 std::vector<StoreEndpoint> RunStores::ListLocationEndpoints(const StoreLocation& location) {
@@ -138,13 +140,27 @@ CommandLine RunStores::MakeCommand(SiteIndex site, const StoreEndpoint& endpoint
 
 std::string VisitStores(RunStores& stores, SiteIndex site,
                         const std::function<bool(StoreSession&)>& use_session, StoreSelection selection) {
-  return VisitEndpoints(
-      stores, site,
-      [&](const StoreEndpoint& endpoint) {
-        return selection == StoreSelection::kAll ||
-               endpoint.is_owned == (selection == StoreSelection::kOwned);
-      },
-      [&](StoreSession& session, const StoreEndpoint&) { return use_session(session); });
+  // A host that has never stored a blob may lack such a directory, but one of them must have it.
+  std::map<std::string, bool> directory_exists;
+  const auto visit_store = [&](StoreSession& session, const StoreEndpoint& endpoint) {
+    if (use_session(session)) {
+      directory_exists.clear();
+      return true;
+    }
+    if (endpoint.setting_path.empty() || directory_exists[endpoint.setting_path]) return false;
+    session.SendQuery({.kind = StoreQuery::kFindDirectory,
+                       .request_part = SharedBytes::Copy(AsBytes(endpoint.setting_path))});
+    directory_exists[endpoint.setting_path] = session.ReceiveAnswer().is_found;
+    return false;
+  };
+  const auto is_selected = [&](const StoreEndpoint& endpoint) {
+    return selection == StoreSelection::kAll || endpoint.is_owned == (selection == StoreSelection::kOwned);
+  };
+  std::string error = VisitEndpoints(stores, site, is_selected, visit_store);
+  for (const auto& [path, exists] : directory_exists) {
+    if (error.empty() && !exists) error = path + " does not exist; is its file system mounted?";
+  }
+  return error;
 }
 
 bool LinkForeignStores(RunStores& stores, SiteIndex site) {

@@ -16,7 +16,8 @@ struct StoreEndpoint {
   std::string error;  // If not empty, why a blob that `path` lacks may still exist.
   bool is_owned = true;
   bool is_in_output_directory = false;
-  std::string twin_path;  // Of a foreign store, if the run has one of its own beside it.
+  std::string setting_path;  // The `store_directory` or `directory` that has it, if any.
+  std::string twin_path;     // Of a foreign store, if the run has one of its own beside it.
   bool operator==(const StoreEndpoint&) const = default;
 };
 

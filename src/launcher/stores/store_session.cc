@@ -79,6 +79,8 @@ class StoreResponder {
       if (query.kind == StoreQuery::kVerifyBlob) return {VerifyBlob(query.id)};
       if (query.kind == StoreQuery::kFindBlobs) return {.found_indices = FindBlobs(query.request_part)};
       if (query.kind == StoreQuery::kLinkBlobs) return LinkBlobs(std::string(AsText(query.request_part)));
+      if (query.kind == StoreQuery::kFindDirectory)
+        return {std::filesystem::is_directory(AsText(query.request_part))};
       if (query.kind == StoreQuery::kRemoveStore) return RemoveOwnedStore(query.request_part);
       const std::optional<BlobChunk> chunk = directory_.ReadChunk(query.id, query.index);
       if (!chunk) return {};

@@ -19,7 +19,8 @@ struct StoreQuery {
     kExtendRequest,
     kRunRequest,
     kFindBlobs,
-    kLinkBlobs
+    kLinkBlobs,
+    kFindDirectory
   };
   Kind kind = kReadChunk;
   BlobId id;
@@ -27,7 +28,7 @@ struct StoreQuery {
   // kExtendRequest, which has no answer, has a part of the request. kFindBlobs has a vector of
   // ComputeBlobKey. kRemoveStore has the set of the origin locations that may own the store, or nothing for
   // any owner.
-  // kLinkBlobs has the path of the store that gets the links.
+  // kLinkBlobs has the path of the store that gets the links, and kFindDirectory any path.
   SharedBytes request_part;
   METACOMM_FIELDS(kind, id, index, request_part)
 };

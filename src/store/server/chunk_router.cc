@@ -53,7 +53,9 @@ void ChunkRouter::ListCandidates(Search& search) {
     if (index == context_.rank || store_.IsSharedWith(sibling.index)) continue;
     if (environment_.IsReachable(sibling)) {
       search.candidates.push_back(sibling);
-    } else if (home_site == context_.site && !sites[home_site].IsSpareGateway(index)) {
+    } else if (home_site == context_.site &&
+               (!sites[home_site].IsSpareGateway(index) || started_spares_.contains(sibling.index) ||
+                environment_.GetTime() < spare_deadline_)) {
       search.has_skipped_sibling = true;
     }
   }
@@ -139,6 +141,11 @@ void ChunkRouter::HandlePeerReset(const StorePeer& peer) {
 }
 
 void ChunkRouter::Tick() {
+  const SiteDescription& site = context_.job.sites[context_.site];
+  for (GatewayId spare{context_.site, static_cast<uint16_t>(site.GetRegularGatewayCount())};
+       store_.is_open() && spare.index < site.gateways.size(); ++spare.index) {
+    if (environment_.IsReachable(spare)) started_spares_.insert(spare.index);
+  }
   const auto must_restart = [&](const Search& search) {
     return (search.is_asking && !environment_.IsReachable(search.candidates.front())) ||
            (search.retry_time && environment_.GetTime() >= *search.retry_time) ||

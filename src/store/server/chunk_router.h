@@ -51,6 +51,9 @@ class ChunkRouter {
   std::map<Key, Search> searches_;
   std::set<BlobReference> lost_blobs_, unavailable_blobs_;
   uint64_t read_count_ = 0;
+  // A spare that has a store starts with the other gateways, and so is awaited until then.
+  const TimePoint spare_deadline_ = environment_.GetTime() + context_.job.reissue_timeout;
+  std::set<uint16_t> started_spares_;
 };
 
 }  // namespace metacomm
