@@ -13,9 +13,9 @@ Only each input's own mode counted, and not the table's.
 
 ## Fix
 
-`FileMetadata` also has the permissions that the source's directories deny. `table.bin` and the cache lose those, unless
-their own directory denies them too. The table is a source of `table.bin`.
+`FileMetadata` has the source's `Audience`: everybody, one group, or nobody, by its mode and its directories. `table.bin` and
+the cache admit no others, unless their own directory keeps those out. The table is a source of `table.bin`.
 
 ## Cost
 
-A `stat` for each ancestor of each input.
+A `stat` for each ancestor of each input. `table.bin` gains a last section.

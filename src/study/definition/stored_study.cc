@@ -101,7 +101,7 @@ void StoreStudy(const StudyDefinition& study, const std::string& output_director
     WriteValue(writer, stage.row_file_checksums);
   }
   stored.study = writer.TakeBytes();
-  StoreStudyJobs(stored, output_directory);
+  StoreStudyJobs(stored, study.path, output_directory);
 }
 
 std::optional<StudyDefinition> LoadStudy(const std::string& output_directory) {

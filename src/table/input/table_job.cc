@@ -58,28 +58,47 @@ void VisitMetadata(T& value, const auto& visit) {
   }
 }
 
-// Returns the permissions that the table and the sources of all contents in `job` grant to a copy in
-// `directory`.
-std::filesystem::perms IntersectPermissions(const TableJob& job, const std::string& directory) {
-  const MemberDefinition& definition = job.definition;
-  std::vector<FileMetadata> sources;
-  // The table may be gone when table.bin is written again.
-  for (const std::filesystem::path& path : {std::filesystem::path(job.working_directory) / job.table_path,
-                                            std::filesystem::path(GetTableJobPath(directory))}) {
-    if (std::error_code error; sources.empty() && std::filesystem::is_regular_file(path, error))
-      sources.push_back(ReadFileMetadata(path));
+template <typename T>
+void VisitAudiences(T& value, const auto& visit) {
+  VisitMetadata(value, [&]<typename Field>(Field& field) {
+    if constexpr (std::is_same_v<std::remove_const_t<Field>, FileMetadata>) visit(field.audience);
+  });
+}
+
+template <typename T>
+void ReadAudiences(ByteReader& reader, T& value) {
+  if (!reader.remaining().empty())
+    VisitAudiences(value, [&](Audience& audience) { ReadValue(reader, {}, audience); });
+}
+
+std::filesystem::perms GetCopyPermissions(const FileMetadata& source, const CopyDirectory& directory) {
+  return static_cast<std::filesystem::perms>(source.mode & directory.GetAllowedMode(source.audience));
+}
+
+// Returns those that the file at `path` grants to table.bin. It may be gone when that is written again.
+std::filesystem::perms ReadCopyPermissions(const std::string& path, const std::string& output_directory) {
+  for (const std::string& source : {path, GetTableJobPath(output_directory)}) {
+    if (std::error_code error; std::filesystem::exists(source, error))
+      return GetCopyPermissions(ReadFileMetadata(source), CopyDirectory(output_directory));
   }
+  return std::filesystem::perms::all;
+}
+
+// Returns the permissions that the table and the sources of all contents in `job` grant to table.bin.
+std::filesystem::perms IntersectPermissions(const TableJob& job, const std::string& output_directory) {
+  const MemberDefinition& definition = job.definition;
+  const CopyDirectory directory(output_directory);
+  std::filesystem::perms permissions = ReadCopyPermissions(
+      job.table_path.empty() ? "" : std::filesystem::path(job.working_directory) / job.table_path,
+      output_directory);
   for (const auto* files :
        {&definition.templates, &definition.shared_inputs, &definition.command_files.staged}) {
     for (const InputFile& file : *files) {
-      if (!file.contents.empty() && file.metadata.mode != 0) sources.push_back(file.metadata);
+      if (!file.contents.empty() && file.metadata.mode != 0)
+        permissions &= GetCopyPermissions(file.metadata, directory);
     }
   }
-  FileMetadata intersection{.mode = ACCESSPERMS};
-  for (const FileMetadata& source : sources)
-    intersection.mode = (intersection.mode & source.GetPermissions()) |
-                        ((intersection.mode | source.mode) & ~uint32_t{ACCESSPERMS});
-  return static_cast<std::filesystem::perms>(intersection.GetCopyPermissions(ReadDeniedMode(directory)));
+  return permissions;
 }
 
 // Version 1 has the contents of every file, and ends MemberDefinition and TableJob earlier.
@@ -139,6 +158,7 @@ void WriteJob(TableFileWriter& file, const TableJob& job) {
   WriteValue(writer, job.has_time_stamps);
   WriteValue(writer, job.keeps_input_links);
   WriteValue(writer, job.resources);
+  VisitAudiences(job.definition, [&](const Audience& audience) { WriteValue(writer, audience); });
 }
 
 void ReadTextColumns(ByteReader& reader, MemberTable& table) {
@@ -167,6 +187,7 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
   read(job.keeps_input_links);
   // The file of release 0.4.0 ends here.
   if (!reader.remaining().empty()) read(job.resources);
+  ReadAudiences(reader, job.definition);
   job.definition.counts_empty_footer_lines = job.keeps_input_links;
   return job;
 }
@@ -240,27 +261,10 @@ Json BuildAttributes(const TableJob& job, uint64_t row_count) {
 
 }  // namespace
 
-uint32_t ReadDeniedMode(const std::string& directory) {
-  uint32_t mode = 0;
-  std::error_code error;
-  for (std::filesystem::path path =
-           std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error);
-       path.has_relative_path(); path = path.parent_path()) {
-    struct stat status{};
-    if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IXOTH) != 0) continue;
-    mode |= (status.st_mode & S_IXGRP) != 0 ? S_IRWXO : S_IRWXO | S_IRWXG;
-  }
-  return mode;
-}
-
 FileMetadata ReadFileMetadata(const std::string& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
-  std::error_code error;
-  const std::filesystem::path directory = std::filesystem::canonical(path, error).parent_path();
-  const uint32_t denied_mode = directory.empty() ? 0 : ReadDeniedMode(directory);
-  return {(status.st_mode & ACCESSPERMS) | denied_mode << FileMetadata::kDeniedModeShift,
-          GetFileVersion(status).modification_time};
+  return {status.st_mode & ACCESSPERMS, GetFileVersion(status).modification_time, ReadAudience(path)};
 }
 
 const InputFile* MemberDefinition::FindInputFile(const std::string& path) const {
@@ -278,6 +282,7 @@ Bytes SerializeWithMetadata(const T& value) {
   WriteValue(writer, value);
   VisitMetadata(value, [&](const auto& field) { WriteValue(writer, field); });
   if constexpr (std::is_same_v<T, MemberDefinition>) WriteValue(writer, value.counts_empty_footer_lines);
+  VisitAudiences(value, [&](const Audience& audience) { WriteValue(writer, audience); });
   return writer.TakeBytes();
 }
 
@@ -289,6 +294,7 @@ T DeserializeWithMetadata(const SharedBytes& bytes) {
   VisitMetadata(value, [&](auto& field) { ReadValue(reader, bytes, field); });
   if constexpr (std::is_same_v<T, MemberDefinition>)
     ReadValue(reader, bytes, value.counts_empty_footer_lines);
+  ReadAudiences(reader, value);
   return value;
 }
 
@@ -304,7 +310,8 @@ void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   WriteTableFile(file, IntersectPermissions(job, output_directory), output_directory);
 }
 
-void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory) {
+void StoreStudyJobs(const StoredJobs& stored, const std::string& study_path,
+                    const std::string& output_directory) {
   TableFileWriter file;
   ByteWriter& writer = file.writer();
   writer.WriteRaw(AsBytes(kStudySignature));
@@ -317,7 +324,7 @@ void StoreStudyJobs(const StoredJobs& stored, const std::string& output_director
     file.WriteField(tables.emplace_back(table));
     WriteValue(writer, table.text_columns());
   };
-  auto permissions = std::filesystem::perms::all;
+  std::filesystem::perms permissions = ReadCopyPermissions(study_path, output_directory);
   for (size_t index = 0; index < stored.jobs.size(); ++index) {
     TableJob job = stored.jobs[index];
     const MemberTable members = std::exchange(job.members, {});

@@ -9,6 +9,7 @@
 
 #include "base/serialization.h"
 #include "ensemble/context/value_sample.h"
+#include "table/input/file_audience.h"
 #include "table/input/member_table.h"
 
 namespace metacomm {
@@ -16,24 +17,12 @@ namespace metacomm {
 // What a copy keeps of its source besides the contents. It is no part of a job's identity, since `cp -r`
 // changes it, and so only the functions named ...WithMetadata serialize it.
 struct FileMetadata {
-  // The permission bits, or 0 if they are unknown. Above kDeniedModeShift, it has the result of
-  // ReadDeniedMode for the source.
-  uint32_t mode = 0;
+  uint32_t mode = 0;             // The permission bits, or 0 if they are unknown.
   Duration modification_time{};  // Since the Unix epoch.
   METACOMM_FIELDS(mode, modification_time)
-
-  static constexpr uint32_t kDeniedModeShift = 16;
-  uint32_t GetPermissions() const { return mode & ((1U << kDeniedModeShift) - 1); }
-  // Returns the permission bits with which a copy is no more readable than the source. `copy_denied_mode` is
-  // the result of ReadDeniedMode for its directory. A copy that is as hidden as the source keeps its mode.
-  uint32_t GetCopyPermissions(uint32_t copy_denied_mode) const {
-    return GetPermissions() & ~((mode >> kDeniedModeShift) & ~copy_denied_mode);
-  }
+  Audience audience;  // Of the source. It is serialized last, since release 0.5.0 lacks it.
 };
 
-// Returns the permission bits of the group and of others, as far as they cannot search `directory` or one of
-// its ancestors.
-uint32_t ReadDeniedMode(const std::string& directory);
 // Throws kSystem.
 FileMetadata ReadFileMetadata(const std::string& path);
 
@@ -183,7 +172,8 @@ struct StoredJobs {
   SharedBytes study;
 };
 // They are like StoreTableJob and LoadTableJob. Tables that share their rows are stored once.
-void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory);
+void StoreStudyJobs(const StoredJobs& stored, const std::string& study_path,
+                    const std::string& output_directory);
 std::optional<StoredJobs> LoadTableJobs(const std::string& output_directory);
 
 // The job attributes for the result log: JSON with everything that determines the results.

@@ -120,7 +120,7 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
 }  // namespace
 
 mode_t GetStagedMode(const InputFile& file) {
-  return file.metadata.GetPermissions() | S_IRUSR | S_IWUSR | (file.is_executable ? S_IXUSR : 0);
+  return file.metadata.mode | S_IRUSR | S_IWUSR | (file.is_executable ? S_IXUSR : 0);
 }
 
 InputFile InputFileDescriber::DescribeFile(const std::string& source_path, std::string target) {
@@ -160,7 +160,7 @@ std::string FileCache::GetLinkedPath(const InputFile& file) const {
 // intact.
 mode_t FileCache::GetAllowedMode(const InputFile& file) const {
   if (file.metadata.mode == 0) return 0444;
-  return (file.metadata.GetCopyPermissions(denied_mode_) & 0444) | S_IRUSR;
+  return (file.metadata.mode & copy_directory_.GetAllowedMode(file.metadata.audience) & 0444) | S_IRUSR;
 }
 
 bool FileCache::HasFile(const InputFile& file) const {
@@ -266,9 +266,8 @@ std::string FileCache::StoreLinkedFile(const InputFile& file) const {
   InputFile source = file;
   if (HasFile(file)) source.source_path = GetPath(file);
   const std::string copy_path = WriteCopy(source, path, static_cast<bool>(lock));
-  fs::permissions(copy_path,
-                  static_cast<fs::perms>(GetStagedMode(file) &
-                                         (S_IRWXU | file.metadata.GetCopyPermissions(denied_mode_))));
+  fs::permissions(copy_path, static_cast<fs::perms>(GetStagedMode(file) &
+                                                    copy_directory_.GetAllowedMode(file.metadata.audience)));
   SetModificationTime(copy_path, GetLinkedTime(file));
   // Another host may have stored it meanwhile, and members may be using that copy.
   if (FindLinkedInode(file)) {

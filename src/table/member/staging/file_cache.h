@@ -30,7 +30,7 @@ class FileCache {
   // A file is read from its source_path. If that is missing or has other contents, `remote_source` is used.
   explicit FileCache(std::string directory, Source remote_source = {}, Announcer announce_files = {})
       : directory_(std::move(directory)),
-        denied_mode_(ReadDeniedMode(directory_)),
+        copy_directory_(directory_),
         remote_source_(std::move(remote_source)),
         announce_files_(std::move(announce_files)) {}
 
@@ -63,7 +63,7 @@ class FileCache {
                         bool is_synced = true) const;
 
   std::string directory_;
-  uint32_t denied_mode_;
+  CopyDirectory copy_directory_;
   Source remote_source_;
   Announcer announce_files_;
   // By SHA-256: a faster checksum of the same contents, for DateMappedWrites.

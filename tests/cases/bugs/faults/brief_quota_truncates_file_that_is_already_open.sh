@@ -1,8 +1,9 @@
 #!/bin/bash
 # As in brief_quota_after_ample_space_truncates_result, but the model has opened its outputs before the space is taken.
+# The worker is paused meanwhile, so that the fault lies between two of its probes.
 # Expected: no saved result lacks a day.
 # CONTROL=1 takes no space.
-# Expected failure: race
+# Expected failure: open
 [ -n "${IS_IN_NAMESPACES:-}" ] ||
   IS_IN_NAMESPACES=1 exec unshare $([ $EUID = 0 ] || echo --map-root-user) --mount bash "$0"
 source "$(dirname "$0")/../../lib/single_host.sh"
@@ -20,12 +21,17 @@ done
 printf \$(cat day*.txt | wc -l)
 SCRIPT
 write_table 1
-start_job --workers 1 --scratch-directory /mnt --table table.csv -- sh model.sh {x}
+write_local_site 1 'reissue_timeout = "10min"'
+start_job --config sites.toml --scratch-directory /mnt --table table.csv -- sh model.sh {x}
 wait_until $hang_timeout test -e ended_1
+find_worker() { worker_pid=$(list_pids out "process['role'] == 'worker'"); [ -n "$worker_pid" ]; }
+wait_until $hang_timeout find_worker && kill -STOP "$worker_pid" || report_setup_error "the worker does not run"
 is_control || { mount -o remount,size=32m /mnt && head -c 1M /dev/zero > /mnt/filler 2> /dev/null; }
 touch released_1
-timeout 5 sh -c 'until [ -e ended_2 ]; do sleep 0.01; done'  # The worker may have found the fault.
+wait_until $hang_timeout test -e ended_2
 rm -f /mnt/filler
+mount -o remount,size=2g /mnt
+kill -CONT "$worker_pid"
 touch released_2
 wait_for_job
 report_job_outcome '$4 == 2' "lack a day"

@@ -6,7 +6,6 @@
 # Expected: that user reads no copy.
 # Cause: ReadFileMetadata and ReadDeniedMode in src/table/input/table_job.cc ignore st_gid.
 # CONTROL=1 gives the other user another primary group.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/users.sh"
 
 users_id=61100 licensees_id=61101

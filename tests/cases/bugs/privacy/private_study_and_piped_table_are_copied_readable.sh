@@ -5,7 +5,6 @@
 # Expected: another user reads neither.
 # Cause: IntersectPermissions in src/table/input/table_job.cc omits the study file, and a table that is no regular file.
 # CONTROL=1 names the private table itself in both runs.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/users.sh"
 
 run_as_owner sh -c 'printf "x\n1\n" > public.csv; umask 077; printf "x,owner\n1,EXAMPLE-MARKER-table\n" > private.csv; touch study.toml'
