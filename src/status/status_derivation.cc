@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "base/quantity.h"
 #include "status/queue_reason.h"
@@ -140,6 +141,7 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
   if (!is_active) {
     status.running_count = 0;
     status.running_units.clear();
+    for (StageStatus& stage : status.stages) stage.ready_count += std::exchange(stage.running_count, 0);
   }
   for (RunningUnitStatus& unit : status.running_units) unit.age_seconds += silence;
   for (SiteStatus& site : status.sites) {

@@ -128,9 +128,7 @@ std::string FormatStageTable(const JobStatus& status) {
   std::string notes;
   const bool has_ended = HasEnded(status.state);
   for (const StageStatus& stage : status.stages) {
-    const uint64_t running_count = has_ended ? 0 : stage.running_count;
-    text += fmt::format(kRow, stage.name, stage.waiting_count,
-                        stage.ready_count + stage.running_count - running_count, running_count,
+    text += fmt::format(kRow, stage.name, stage.waiting_count, stage.ready_count, stage.running_count,
                         stage.provisional_count, stage.saved_count, stage.failed_count, stage.skipped_count,
                         stage.blocked_count,
                         has_ended || stage.eta_seconds == 0.0 ? "-"

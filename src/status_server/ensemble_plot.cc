@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <random>
 
@@ -79,31 +80,75 @@ std::vector<std::vector<double>> ReduceMatrix(std::span<const double> values, ui
   return reduced;
 }
 
-// The coordinate of a series at the first element of each group of `axis`, or null if it has none.
-Json DescribeCoordinate(RunResults& results, const FieldSummary& summary, const Axis& axis) {
+struct DimensionCoordinate {
+  ResultVariable variable;
+  std::vector<double> values;
+};
+
+// Returns the numeric coordinates of the summarized field's dimensions, by the names of those.
+std::map<std::string, DimensionCoordinate> ReadCoordinates(RunResults& results, const FieldSummary& summary) {
+  std::map<std::string, DimensionCoordinate> coordinates;
+  if (results.job_layout().ListCoordinates(summary.variable_index).empty()) return coordinates;
   const StoredResult result = results.reader().ReadResult(summary.longest_unit_id);
   const ResultLayout& layout = results.GetLayout(result.type_id);
   VariableParts parts;
   layout.SplitResult(result.bytes, parts);
   for (const size_t index : layout.ListCoordinates(summary.variable_index)) {
-    const ResultVariable& coordinate = layout.variables()[index];
-    const size_t size = coordinate.format.size;
-    if (coordinate.is_text || parts[index].size() != 1 ||
-        parts[index][0].size() != summary.CountElements() * size ||
-        coordinate.GetLocalName() !=
-            layout.variables()[summary.variable_index].GetAttribute(kDimensionsAttribute))
+    const ResultVariable& variable = layout.variables()[index];
+    const std::string dimension_name = variable.GetAttribute(kDimensionsAttribute);
+    const bool is_first_map_axis =
+        ClassifyMapAxis(variable) != MapAxis::kNone && !coordinates.contains(dimension_name);
+    if (variable.is_text || parts[index].size() != 1 ||
+        (variable.GetLocalName() != dimension_name && !is_first_map_axis))
       continue;
-    std::vector<double> values;
-    for (uint64_t element = axis.begin; element < axis.end; element += axis.stride) {
+    DimensionCoordinate& coordinate = coordinates[dimension_name] = {variable};
+    for (size_t offset = 0; offset < parts[index][0].size(); offset += variable.format.size) {
       // As text, because a double does not hold every count of nanoseconds.
       std::string text;
-      AppendScalarText(coordinate.format, &parts[index][0][element * size], text);
-      values.push_back(std::strtod(text.c_str(), nullptr));
+      AppendScalarText(variable.format, &parts[index][0][offset], text);
+      coordinate.values.push_back(std::strtod(text.c_str(), nullptr));
     }
-    return {
-        {"units", coordinate.units}, {"calendar", coordinate.GetAttribute("calendar")}, {"values", values}};
   }
-  return nullptr;
+  return coordinates;
+}
+
+// A dimension of a plotted field.
+struct PlotDimension {
+  std::string name;
+  uint64_t length = 1;
+  std::optional<DimensionCoordinate> coordinate;
+
+  MapAxis GetMapAxis() const { return coordinate ? ClassifyMapAxis(coordinate->variable) : MapAxis::kNone; }
+  bool IsAscending() const { return coordinate && coordinate->values.front() < coordinate->values.back(); }
+
+  // The coordinate at the first element of each group of `axis`, or null if there is none.
+  Json DescribeCoordinate(const Axis& axis) const {
+    if (!coordinate) return nullptr;
+    std::vector<double> values;
+    for (uint64_t index = axis.begin; index < axis.end; index += axis.stride)
+      values.push_back(coordinate->values[index]);
+    return {{"units", coordinate->variable.units},
+            {"calendar", coordinate->variable.GetAttribute("calendar")},
+            {"values", values}};
+  }
+};
+
+// Returns the field's last two dimensions. One that it lacks has the length 1.
+std::array<PlotDimension, 2> ListPlotDimensions(RunResults& results, const FieldSummary& summary) {
+  const std::string attribute =
+      results.job_layout().variables()[summary.variable_index].GetAttribute(kDimensionsAttribute);
+  const std::vector<std::string_view> names = SplitText(attribute, '/');
+  std::map<std::string, DimensionCoordinate> coordinates = ReadCoordinates(results, summary);
+  std::array<PlotDimension, 2> dimensions;
+  for (size_t count = 1; count <= std::min(dimensions.size(), summary.shape.size()); ++count) {
+    PlotDimension& dimension = dimensions[dimensions.size() - count];
+    dimension.length = summary.shape[summary.shape.size() - count];
+    if (count <= names.size()) dimension.name = names[names.size() - count];
+    if (auto entry = coordinates.extract(dimension.name);
+        entry && entry.mapped().values.size() == dimension.length)
+      dimension.coordinate = std::move(entry.mapped());
+  }
+  return dimensions;
 }
 
 Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequest& request) {
@@ -117,36 +162,56 @@ Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequ
   for (uint64_t row = 0; row < 5; ++row)
     quantiles.push_back(reduce(kQuantile, row, row < 2 ? Extreme::kMinimum : Extreme::kMaximum));
   return {{"columns", axis.Format()},
-          {"coordinate", DescribeCoordinate(results, summary, axis)},
+          {"coordinate", ListPlotDimensions(results, summary)[1].DescribeCoordinate(axis)},
           {"quantiles", quantiles},
           {"lowest_medians", reduce(kQuantile, 2, Extreme::kMinimum)},
           {"minimum", reduce(kMinimum, 0, Extreme::kMinimum)},
           {"maximum", reduce(kMaximum, 0, Extreme::kMaximum)}};
 }
 
-// The values are "exceedance" to the page, also those of a summary's other maps.
-Json PlotLayer(std::span<const double> layer, uint64_t column_count, const PlotRequest& request) {
-  Axis rows = ChooseAxis(request.rows, layer.size() / column_count, kMaxMapWidth);
-  Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
+// The values are "exceedance" to the page, also those of a summary's other maps. As in a GIS, x rises to the
+// right, and y upwards.
+Json PlotLayer(std::span<const double> layer, std::array<PlotDimension, 2> dimensions,
+               const PlotRequest& request) {
+  auto& [vertical, horizontal] = dimensions;
+  std::vector<double> transposed;
+  if (vertical.GetMapAxis() == MapAxis::kX && horizontal.GetMapAxis() == MapAxis::kY) {
+    std::swap(vertical, horizontal);
+    for (uint64_t index = 0; index < layer.size(); ++index)
+      transposed.push_back(layer[index % horizontal.length * vertical.length + index / horizontal.length]);
+    layer = transposed;
+  }
+  Axis rows = ChooseAxis(request.rows, vertical.length, kMaxMapWidth);
+  Axis columns = ChooseAxis(request.columns, horizontal.length, kMaxMapWidth);
   rows.stride = columns.stride = std::max(rows.stride, columns.stride);
-  return {{"rows", rows.Format()},
-          {"columns", columns.Format()},
-          {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
+  const auto describe_axis = [](const Axis& axis, const PlotDimension& dimension, bool is_reversed) {
+    Json description = axis.Format();
+    description.update({{"name", dimension.name},
+                        {"coordinate", dimension.DescribeCoordinate(axis)},
+                        {"is_reversed", is_reversed}});
+    return description;
+  };
+  return {
+      {"rows", describe_axis(rows, vertical, vertical.GetMapAxis() == MapAxis::kY && vertical.IsAscending())},
+      {"columns", describe_axis(columns, horizontal,
+                                horizontal.GetMapAxis() == MapAxis::kX && !horizontal.IsAscending())},
+      {"exceedance", ReduceMatrix(layer, horizontal.length, rows, columns, Extreme::kMaximum)}};
 }
 
-Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
+Json PlotMap(RunResults& results, const FieldSummary& summary, const PlotRequest& request) {
   const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
   const uint64_t layer_size = row_count * column_count, layer_count = summary.CountElements() / layer_size;
   const auto layer = summary.maps.GetMap(VariableKind::kExceedance)
                          .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
-  Json plot = PlotLayer(layer, column_count, request);
+  Json plot = PlotLayer(layer, ListPlotDimensions(results, summary), request);
   plot.update({{"layer_count", layer_count}, {"threshold", request.threshold}});
   return plot;
 }
 
-Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummary& summary,
+Json PlotHistogram(RunResults& results, const SummaryUnits& units, const FieldSummary& summary,
                    const MissingAs& missing_as, const PlotWindow& window) {
-  std::vector<double> values = ReadScalarValues(results, units, summary.variable_index);
+  std::vector<double> values = ReadScalarValues(results, units.saved, summary.variable_index);
+  values.resize(values.size() + units.skipped.size(), NAN);
   if (missing_as.kind == MissingAs::Kind::kReplace)
     std::ranges::replace_if(values, [](double value) { return std::isnan(value); }, missing_as.replacement);
   std::vector<double> percentiles(summary.maps.CountMaps(VariableKind::kQuantile));
@@ -162,14 +227,15 @@ Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummar
 }
 
 // Returns null if no member has an element. Throws kInvalidArgument as SummarizeField does.
-Json PlotField(RunResults& results, const RangeSet& units, size_t variable_index,
+Json PlotField(RunResults& results, const SummaryUnits& units, size_t variable_index,
                const PlotRequest& request) {
   const ResultVariable& variable = results.job_layout().variables()[variable_index];
   const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
   const bool is_histogram =
-      !is_grid && (variable.is_ragged
-                       ? SurveyVariables(results, {units, {variable_index}}).at(variable_index).maximum_length
-                       : variable.GetElementCount()) == 1;
+      !is_grid &&
+      (variable.is_ragged
+           ? SurveyVariables(results, {units.saved, {variable_index}}).at(variable_index).maximum_length
+           : variable.GetElementCount()) == 1;
   SummaryOptions options{.resources = {.temporary_directory = std::filesystem::temp_directory_path(),
                                        .thread_count = kPlotThreadCount}};
   SummaryDefinition& definition = options.definition;
@@ -179,14 +245,16 @@ Json PlotField(RunResults& results, const RangeSet& units, size_t variable_index
       ParseMissingAs(is_histogram && request.missing_as.empty() ? "omit" : request.missing_as);
   if (is_grid) definition.thresholds = {request.threshold};
   if (!is_grid) definition.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
-  const FieldSummary summary = SummarizeField(results, {units}, variable_index, options);
+  const FieldSummary summary = SummarizeField(results, units, variable_index, options);
   if (summary.CountElements() == 0) return nullptr;
   Json plot = {{"units", summary.units},
                {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
-               {"member_count", summary.member_count},
+               {"member_count", units.saved.size()},
+               {"counted_skipped_count",
+                definition.missing_as.kind == MissingAs::Kind::kReplace ? units.skipped.size() : 0},
                {"layer_count", 1}};
   plot.update(is_histogram ? PlotHistogram(results, units, summary, definition.missing_as, request.columns)
-              : is_grid    ? PlotMap(summary, request)
+              : is_grid    ? PlotMap(results, summary, request)
                            : PlotSeries(results, summary, request));
   return plot;
 }
@@ -236,28 +304,39 @@ Json PlotSummary(StudySnapshot& snapshot, std::string_view summary_name, const P
                                               .thread_count = kPlotThreadCount})
                     .fields.at(0));
   if (field.CountElements() == 0) return nullptr;
-  while (field.shape.size() < 2) field.shape.insert(field.shape.begin(), 1);
-  const uint64_t layer_size = field.shape.end()[-2] * field.shape.back(),
+  const std::array<PlotDimension, 2> dimensions = ListPlotDimensions(results, field);
+  const uint64_t layer_size = dimensions[0].length * dimensions[1].length,
                  map_layer_count = field.CountElements() / layer_size;
+  // The page starts with the first map. A count is the same in most cells.
+  std::vector<SummaryVariable> variables = field.maps.variables();
+  std::ranges::stable_sort(variables, {}, [](const SummaryVariable& variable) {
+    return std::pair(variable.IsCount(), variable.kind != VariableKind::kMean);
+  });
   uint64_t layer_count = 0;
-  Json plot;
-  for (const SummaryVariable& variable : field.maps.variables()) {
-    const uint64_t count = variable.values.size() / layer_size;
-    if (count > 0 && request.layer_index >= layer_count) {
-      const uint64_t index = std::min(request.layer_index - layer_count, count - 1);
+  Json plot, maps = Json::array();
+  for (const SummaryVariable& variable : variables) {
+    for (uint64_t position = 0; position < variable.values.size() / field.CountElements(); ++position) {
       std::string label = variable.name;
       if (!variable.axis_name.empty())
-        label += fmt::format(", {} {}", variable.axis_name, variable.axis_values[index / map_layer_count]);
-      if (map_layer_count > 1) label += fmt::format(", grid {}", index % map_layer_count);
-      plot = PlotLayer(variable.values.subspan(index * layer_size, layer_size), field.shape.back(), request);
-      plot.update({{"label", label}, {"units", variable.GetUnits(field.units)}});
+        label += fmt::format(", {} {}", variable.axis_name, variable.axis_values[position]);
+      maps.push_back({{"label", label}, {"first_layer", layer_count}});
+      if (request.layer_index >= layer_count) {
+        const uint64_t index = std::min(request.layer_index - layer_count, map_layer_count - 1);
+        if (map_layer_count > 1) label += fmt::format(", grid {}", index);
+        plot =
+            PlotLayer(variable.values.subspan((position * map_layer_count + index) * layer_size, layer_size),
+                      dimensions, request);
+        plot.update(
+            {{"label", label}, {"units", variable.GetUnits(field.units)}, {"map_index", maps.size() - 1}});
+      }
+      layer_count += map_layer_count;
     }
-    layer_count += count;
   }
   plot.update({{"field", std::string(kSummaryPrefix) + summary->name},
                {"layer_count", layer_count},
-               {"dimensions",
-                results.job_layout().variables()[field.variable_index].GetAttribute(kDimensionsAttribute)},
+               {"maps", maps},
+               {"omitted_count", reader.units().omitted.size()},
+               {"allows_failures", snapshot.study().allows_failures},
                {"member_count", field.member_count},
                {"saved_count", reader.committed_count()},
                {"is_final", reader.IsFinal()}});
@@ -303,8 +382,12 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   const size_t variable_index = FindNumericVariable(results, name.substr(stage_prefix.size()));
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
-  const RangeSet sample = SampleUnits(saved_units, sample_count);
-  results.RestrictLayouts(sample);
+  const RangeSet skipped_units = results.stage() ? results.stage()->skipped_units : RangeSet();
+  SummaryUnits sample{SampleUnits(saved_units, sample_count)};
+  // The skipped rows have the same share of the sample as of the stage.
+  if (const uint64_t count = skipped_units.size() * sample.saved.size() / saved_units.size(); count > 0)
+    sample.skipped = SampleUnits(skipped_units, count);
+  results.RestrictLayouts(sample.saved);
   results.RestoreShapes();
   Json plot;
   try {
@@ -316,7 +399,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   if (plot.is_null()) return {{"fields", names}};
   plot.update({{"field", name},
                {"saved_count", saved_units.size()},
-               {"failed_count", state.failed_units.size()},
+               {"skipped_count", skipped_units.size()},
+               {"ended_count", saved_units.size() + results.ListUnitsWithoutResult().size()},
                {"unit_count", results.unit_count()}});
   return {{"fields", names}, {"plot", plot}};
 }

@@ -38,6 +38,8 @@ void FailureSummary::RefreshGroups() {
   } else {
     add_groups(nullptr);
   }
+  std::ranges::stable_sort(groups, std::greater(),
+                           [](const Group& group) { return group.failures.units.size(); });
   groups_ = std::move(groups);
   next_read_time_ = start_time + 20 * (GetMonotonicTime() - start_time);
 }
@@ -51,6 +53,7 @@ Json FailureSummary::GetGroups() {
     document["groups"].push_back(
         {{"stage", stage_name},
          {"key", stage_name + EscapeUnprintable(GetFailureGroupKey(group.example.message))},
+         {"table_sha256", results->table_job() != nullptr ? results->table_job()->table_sha256 : ""},
          {"count", group.units.size()},
          {"unit_id", group.example.unit_id},
          {"message", FormatMessage(group.example)}});

@@ -289,7 +289,8 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     }
   }
   if (node != nullptr) AddSchedulerStatus(*node, status, now);
-  if (node != nullptr) SetSiteSavedCounts(*node, *state, status);
+  // The units of a study's log include folds and replaced results, so it has set the counts itself.
+  if (node != nullptr && status.stages.empty()) SetSiteSavedCounts(*node, *state, status);
   if (node != nullptr) SetWorkerSeconds(node->scheduler(), *state, status);
   status.reissue_count = counters_.master_reissue_count;
   for (const auto& [key, counters] : counters_.dispatcher_counters) {

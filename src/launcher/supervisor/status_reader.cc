@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <numeric>
+#include <utility>
 
 #include "base/files/file_age.h"
 #include "base/text.h"
@@ -93,9 +94,18 @@ void ApplyPendingRetries(const Path& output_directory, JobStatus& status) {
     };
     status.saved_count = count_remaining(state.saved_units, status.saved_count);
     status.failed_count = count_remaining(state.failed_units, status.failed_count);
+    // The log does not give the stage of a unit. Without a remaining failure, none is needed.
+    for (StageStatus& stage : status.stages) {
+      if (status.failed_count > 0) break;
+      status.unit_count += stage.blocked_count;
+      stage.ready_count += std::exchange(stage.failed_count, 0);
+      stage.waiting_count += std::exchange(stage.blocked_count, 0);
+    }
     status.saved_bytes =
         state.saved_size / std::max<uint64_t>(state.saved_units.size(), 1) * status.saved_count;
     std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
+    if (!status.stages.empty())
+      std::ranges::transform(status.sites, counts.begin(), &SiteStatus::saved_count);
     for (const RetryRequest& retry : ListPendingRetries(output_directory, state)) {
       const std::vector<uint64_t> discarded_counts = ListSiteSavedCounts(retry.site_counts, counts.size());
       for (size_t index = 0; index < counts.size(); ++index)

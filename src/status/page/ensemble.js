@@ -10,7 +10,7 @@ const MIN_DRAG_PIXELS = 6;
 const HINT = "Point at the plot to read values, and drag to zoom.";
 
 const section = getElement("ensemble");
-const [fieldInput, layerInput, thresholdInput, missingInput] = section.querySelectorAll("select, input");
+const [fieldInput, mapInput, layerInput, thresholdInput, missingInput] = section.querySelectorAll("select, input");
 const canvas = section.querySelector("canvas");
 const caption = section.querySelector("figcaption");
 const selection = getElement("ensemble-selection");
@@ -18,12 +18,12 @@ let requestCount = 0;
 let zoom = {};
 let timer, shownPlot, drawing, drawnWidth, dragStart;
 
-function describeSubject({ exceedance, threshold, percentiles, edges, counts, range, units, columns, member_count: memberCount }) {
+function describeSubject({ exceedance, threshold, percentiles, edges, counts, range, units, columns, member_count: memberCount, counted_skipped_count: skippedCount }) {
   const unitText = units ? ` ${units}` : "";
   if (percentiles) {
     const resolution = Math.min(edges[1] - edges[0], percentiles[4] - percentiles[0] || Infinity) / 100;
     const format = (value) => (value === null ? "not finite" : formatValue(value, Math.min(Math.abs(resolution), Math.abs(value) / 100 || 1)));
-    const omittedCount = counts.reduce((remainder, count) => remainder - count, memberCount);
+    const omittedCount = counts.reduce((remainder, count) => remainder - count, memberCount + skippedCount);
     const omitted = `${formatQuantity(omittedCount, "value")} ${omittedCount === 1 ? "is" : "are"} missing, not finite or beyond the axis`;
     const note = omittedCount > 0 ? `; ${omitted}, and the range is ${range.map(format).join(" to ")}` : "";
     return `Distribution: median ${format(percentiles[2])}${unitText}, 5–95% from ${format(percentiles[0])} to ${format(percentiles[4])}${note}`;
@@ -37,14 +37,17 @@ function describePlot(plot) {
   const count = (value) => value.toLocaleString("en-US");
   if (plot.label) {
     const size = plot.columns.stride > 1 ? `; each point has the maximum of ${plot.columns.stride} × ${plot.columns.stride} elements` : "";
-    const note = plot.is_final ? "" : " The map is not final: skipped and short members may be over-represented.";
+    const failures = `${formatQuantity(plot.omitted_count, "member")} ${plot.omitted_count === 1 ? "has" : "have"} failed or ${plot.omitted_count === 1 ? "is" : "are"} blocked`;
+    const failureNote = plot.allows_failures ? ` ${failures}; those that the map leaves out may be the extreme ones.` : ` ${failures}, so the summary is not written.`;
+    const note = (plot.omitted_count > 0 ? failureNote : "") + (plot.is_final ? "" : " The map is not final: skipped and short members may be over-represented.");
     return `${plot.label}${size}. From ${count(plot.member_count)} of ${formatQuantity(plot.saved_count, "result")}.${note}`;
   }
   const sample = plot.member_count < plot.saved_count ? `a random sample of ${count(plot.member_count)} of ` : "";
-  const bias = plot.saved_count + plot.failed_count < plot.unit_count
+  const bias = plot.ended_count < plot.unit_count
     ? " The others may differ: long members may be over-represented or still missing."
     : "";
-  return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${formatQuantity(plot.unit_count, "member")}.${bias}`;
+  const skipped = plot.skipped_count > 0 ? ` Skipped rows (${count(plot.skipped_count)}) ${plot.counted_skipped_count > 0 ? "count as 0" : "are left out"}.` : "";
+  return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${formatQuantity(plot.unit_count, "member")}.${skipped}${bias}`;
 }
 
 function renderPlot({ fields, plot, field = plot?.field, refusal }) {
@@ -54,14 +57,20 @@ function renderPlot({ fields, plot, field = plot?.field, refusal }) {
   }
   for (const element of section.querySelectorAll(".plot, #ensemble-legend, output")) element.hidden = !plot;
   missingInput.parentElement.hidden = Boolean(field?.startsWith("summary "));
+  mapInput.parentElement.hidden = !plot?.maps;
   if (!plot) {
     shownPlot = drawing = undefined;
     thresholdInput.parentElement.hidden = layerInput.parentElement.hidden = true;
-    caption.textContent = refusal ? `No plot. “metacomm summarize” says: ${refusal}.` : "No saved member has a value.";
+    caption.textContent = refusal ? `No plot: ${refusal}.` : "No saved member has a value.";
     return;
   }
   thresholdInput.parentElement.hidden = !plot.exceedance || Boolean(plot.label);
-  layerInput.parentElement.hidden = plot.layer_count === 1;
+  const maps = plot.maps ?? [];
+  if ([...mapInput.options].map((option) => option.text + option.value).join() !== maps.map((map) => map.label + map.first_layer).join()) {
+    mapInput.replaceChildren(...maps.map((map) => new Option(map.label, map.first_layer)));
+  }
+  if (plot.maps) mapInput.selectedIndex = plot.map_index;
+  layerInput.parentElement.hidden = plot.layer_count === Math.max(maps.length, 1);
   layerInput.max = plot.layer_count - 1;
   canvas.ariaLabel = caption.textContent = describePlot(plot);
   shownPlot = plot;
@@ -126,7 +135,8 @@ function endDrag(event) {
   if (right - left < MIN_DRAG_PIXELS) return;
   const offset = shownPlot.counts ? 0 : 0.5;
   const [[xBegin, yBegin], [xEnd, yEnd]] = [[left, top], [right, bottom]].map((pixel) => drawing.frame.findValues(...pixel).map((value) => value + offset));
-  setZoom({ x_begin: xBegin, x_end: xEnd, ...(shownPlot.exceedance && { y_begin: yBegin, y_end: yEnd }) });
+  const makeWindow = (name, ...bounds) => ({ [`${name}_begin`]: Math.min(...bounds), [`${name}_end`]: Math.max(...bounds) });
+  setZoom({ ...makeWindow("x", xBegin, xEnd), ...(shownPlot.exceedance && makeWindow("y", yBegin, yEnd)) });
 }
 
 canvas.addEventListener("pointerdown", (event) => {
@@ -141,6 +151,10 @@ fieldInput.addEventListener("change", () => {
   layerInput.value = 0;
   setText("ensemble-readout", HINT);
   setZoom({});
+});
+mapInput.addEventListener("change", () => {
+  layerInput.value = mapInput.value;
+  refreshPlot();
 });
 for (const input of [layerInput, thresholdInput, missingInput]) input.addEventListener("change", refreshPlot);
 new ResizeObserver(() => canvas.parentElement.clientWidth !== drawnWidth && requestAnimationFrame(drawPlot)).observe(canvas.parentElement);

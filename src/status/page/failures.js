@@ -71,7 +71,9 @@ function renderGroups({ groups, group_count: groupCount }) {
     replaceText(details.querySelector("summary b"), formatQuantity(group.count, "unit") + (group.stage && ` of ${group.stage}`));
     replaceText(details.querySelector("summary span"), group.message.split("\n")[0]);
     replaceText(details.querySelector("pre"), `Unit ${group.unit_id}: ${group.message}`);
-    if (group.count < details.querySelector("tbody").rows.length) details.dispatchEvent(new Event("toggle"));
+    const hasOtherTable = (details.dataset.table ?? group.table_sha256) !== group.table_sha256;
+    details.dataset.table = group.table_sha256;
+    if (hasOtherTable || group.count < details.querySelector("tbody").rows.length) details.dispatchEvent(new Event("toggle"));
     else if (details.open && oldText !== details.querySelector("summary").textContent + group.unit_id) loadMembers(details, true);
     return details;
   });

@@ -101,31 +101,36 @@ export function drawHistogram(canvas, { field, units, edges, counts, has_whole_n
 
 // `exceedance` has rows of shares from 0 to 1, or null for a cell without values.
 // With a label, the values are those of a summary's map, and the shades cover their range.
-export function drawMap(canvas, { dimensions, rows, columns, exceedance, label, units }) {
+export function drawMap(canvas, { rows, columns, exceedance, label, units }) {
   const values = exceedance.flat().filter((value) => value !== null);
   const [low, high] = label && values.length > 0 ? [Math.min, Math.max].map((select) => values.reduce((left, right) => select(left, right))) : [0, 1];
   const formatLevel = (value) => `${formatValue(value, (high - low || Math.abs(high) || 1) / 1000)}${units && units !== "1" ? ` ${units}` : ""}`;
   const [rowCount, columnCount] = [exceedance.length, exceedance[0].length];
-  const [rowName, columnName] = dimensions ? dimensions.split("/").slice(-2) : [];
-  const cover = (axis, count) => ({ ...axis, end: axis.begin + count * axis.stride });
-  const y = makeIndexAxis(cover(rows, rowCount), rowName, "row");
+  const makeAxis = (axis, count, defaultName, isFlipped) => {
+    const covered = { ...axis, end: axis.begin + count * axis.stride };
+    const result = axis.coordinate ? makeSeriesAxis(covered, axis.name, axis.coordinate) : makeIndexAxis(covered, axis.name, defaultName);
+    return isFlipped ? { ...result, low: result.high, high: result.low } : result;
+  };
+  const [x, y] = [makeAxis(columns, columnCount, "column", columns.is_reversed), makeAxis(rows, rowCount, "row", !rows.is_reversed)];
   const scale = Math.min((canvas.parentElement.clientWidth - MAX_LABEL_WIDTH) / columnCount, MAP_HEIGHT / rowCount);
   const size = { width: Math.max(columnCount * scale, 40), height: Math.max(rowCount * scale, 60) };
-  const frame = drawFrame(canvas, makeIndexAxis(cover(columns, columnCount), columnName, "column"), { ...y, low: y.high, high: y.low }, size);
+  const frame = drawFrame(canvas, x, y, size);
   // Any share above 0 is clearly darker than none.
   const getShade = (value) => {
     const share = value === null ? null : (value - low) / (high - low || 1);
     const depth = share && 0.15 + 0.85 * share;
     return share === null ? MISSING_SHADE : [247 - 239 * depth, 251 - 203 * depth, 255 - 148 * depth];
   };
-  const pixels = Uint8ClampedArray.from(exceedance.flat().flatMap((share) => [...getShade(share), 255]));
+  const orderItems = (items, axis) => (axis.is_reversed ? [...items].reverse() : items);
+  const pixels = Uint8ClampedArray.from(orderItems(exceedance, rows).flatMap((row) => orderItems(row, columns)).flatMap((share) => [...getShade(share), 255]));
   const image = Object.assign(document.createElement("canvas"), { width: columnCount, height: rowCount });
   image.getContext("2d").putImageData(new ImageData(pixels, columnCount), 0, 0);
   Object.assign(frame.context, { imageSmoothingEnabled: false }).drawImage(image, frame.left, frame.top, size.width, size.height);
-  const describePoint = (x, yValue) => {
-    const [[column, columnText], [row, rowText]] = [findGroup(columns, x), findGroup(rows, yValue)];
+  const describePoint = (xValue, yValue) => {
+    const [[column, columnText], [row, rowText]] = [findGroup(columns, xValue), findGroup(rows, yValue)];
     const share = exceedance[row][column];
     const text = share === null ? "no value" : `${columns.stride > 1 ? "up to " : ""}${label ? formatLevel(share) : `${formatValue(100 * share, 0.01)}% of the members`}`;
+    if (x.labels && y.labels) return `${rows.name} ${y.labels[row][1]}, ${columns.name} ${x.labels[column][1]}: ${text}`;
     return `Row ${rowText}, column ${columnText}: ${text}`;
   };
   const levels = new Set([0, 0.01, 0.25, 0.5, 0.75, 1].map((share) => low + share * (high - low)));

@@ -19,6 +19,12 @@ function hasOnlySummariesLeft({ stages }) {
     stages.every((stage) => stage.waiting_count + stage.ready_count + stage.running_count === 0);
 }
 
+function describeSummaryTransfer(status) {
+  if (status.state !== "running" || !hasOnlySummariesLeft(status)) return "";
+  const sumCounts = (key) => status.stages.flatMap((stage) => stage.summaries).reduce((sum, summary) => sum + summary[key], 0);
+  return `All rows have ended. The summaries have ${formatNumber(sumCounts("at_master_count"))} of ${formatQuantity(sumCounts("committed_count"), "result")} so far.`;
+}
+
 function describeQuarantine({ quarantined_workers: workers, ended_at: endTime }) {
   if (workers.length === 0 || endTime !== null) return "";
   const [{ rank, host, reason }] = workers;
@@ -35,7 +41,7 @@ function renderHeader(status, isOld) {
   setText("directory", status.output_directory);
   setText("master", status.master_host && status.ended_at === null ? `master on ${status.master_host}` : "");
   const mpiNote = status.mode === "mpi" ? "This is an MPI job. Only an ensemble reports units, rates and links." : "";
-  setNotice("message", (status.message !== status.state && status.message) || mpiNote);
+  setNotice("message", (status.message !== status.state && status.message) || describeSummaryTransfer(status) || mpiNote);
   const warnings = [status.disk_warning, ...status.warnings, describeQuarantine(status)].filter(Boolean);
   getElement("warnings").replaceChildren(...warnings.map((text) => createHtml("p", { class: "notice" }, text)));
 }

@@ -100,6 +100,15 @@ std::vector<StageProgress> MeasureProgress(const StudyPlanner& planner, const St
               .blocked_count = count_members(MemberState::kBlocked),
               .waits_for = DescribeStageWait(planner, index)};
     progress[index].is_slowed_by_stores = planner.IsSlowedByStores(index);
+    for (uint32_t member_index = 0; member_index < status.row_count; ++member_index) {
+      const MemberTracker::Member& member = members.GetMember({index, member_index});
+      if (member.state == MemberState::kCommitted) ++progress[index].site_saved_counts[member.site];
+    }
+    planner.GetOpenUnits(index).ForEach([&](uint64_t unit_id) {
+      const std::optional<MemberId> member = planner.FindMember(unit_id);
+      if (member && members.GetMember(*member).state == MemberState::kCommitted)
+        ++progress[index].repeated_count;
+    });
     for (const uint32_t field_index : node.stored_fields)
       status.stored_bytes += planner.data().GetFieldSize({index, field_index});
     if (const StudyLogReader::StageResults& cost = log_reader.GetStageResults(index); cost.result_count > 0)
@@ -120,7 +129,10 @@ std::vector<StageProgress> MeasureProgress(const StudyPlanner& planner, const St
 void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>& progress,
                       const std::vector<uint64_t>& running_counts, JobStatus& status) {
   uint64_t worker_count = 0, unstarted_count = 0;
-  for (const SiteStatus& site : status.sites) worker_count += site.worker_count;
+  for (SiteStatus& site : status.sites) {
+    worker_count += site.worker_count;
+    site.saved_count = 0;
+  }
   status.unit_count = status.saved_count = status.failed_count = 0;
   for (size_t index = 0; index < progress.size(); ++index) {
     StageStatus& stage = status.stages.emplace_back(progress[index].status);
@@ -131,6 +143,13 @@ void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>&
     status.unit_count += stage.row_count - stage.skipped_count - stage.blocked_count;
     status.saved_count += stage.saved_count + stage.provisional_count;
     status.failed_count += stage.failed_count;
+    for (const auto& [site, count] : progress[index].site_saved_counts) {
+      if (site < status.sites.size()) status.sites[site].saved_count += count;
+    }
+    if (progress[index].repeated_count > 0 && status.state == JobState::kRunning) {
+      stage.waits_for += fmt::format("{}{} saved rows that run again, because their stored fields are needed",
+                                     stage.waits_for.empty() ? "" : ", ", progress[index].repeated_count);
+    }
     if (progress[index].is_slowed_by_stores && status.state == JobState::kRunning && status.message.empty()) {
       status.message = fmt::format(
           "stage {} runs few rows at a time, because the stores lack room; raise store_size", stage.name);
