@@ -86,7 +86,9 @@ def test_skipped_rows_count_as_in_a_summary(workspace, browser):
     assert "missing" not in get_texts(browser, CAPTION)[0]
 
 
-@pytest.mark.parametrize(("setting", "note"), [("allow_failures = true", "may be the extreme"), ("", "not written")])
+@pytest.mark.parametrize(
+    ("setting", "note"), [("allow_failures = true", "may be the extreme"), ("", "not written")]
+)
 def test_summary_names_its_maps_and_its_failures(workspace, browser, setting, note):
     stage = """
     command = ["sh", "-c", "test {x} != 2 && echo {x} 9"]
@@ -166,8 +168,10 @@ def test_open_group_of_failures_follows_an_edit_of_the_table(workspace, browser)
     write_study(workspace, text, "x\n22\n")
     run_study(workspace, "--accept-changes", expected_status=1)
     wait_until(
-        lambda: browser.execute_script("document.querySelector('#failures details')?.setAttribute('open', '')")
-        or get_texts(browser, "#failures tbody td")[:2] == ["0", "22"]
+        lambda: (
+            browser.execute_script("document.querySelector('#failures details')?.setAttribute('open', '')")
+            or get_texts(browser, "#failures tbody td")[:2] == ["0", "22"]
+        )
     )
 
 
