@@ -25,3 +25,12 @@ architecture's format exactly.
 The reader opens segments by their paths, long after `metacomm.open`. Reading through `/proc/self/fd` would follow a renamed directory,
 but not in the processes that fetch stored fields. So each request checks that the path still names the opened log. The table of
 metacomm.map can change within one run, so its file is opened at once. A StoredValue outlives any reader, and compares its digest.
+
+## Open: runs that 0.5.0 began
+
+The log has no version of the readers, so the new rows of a resumed run are read by the new rules. Where the old rule was wrong
+(a scale in a .aux.xml file, a number in `missing_text`), one revision then has both readings, without a warning. Where a `shape` omits
+a length of 1, only the new rows have coordinates, and a summary refuses the mixture. `--recompute` repairs both.
+
+The fixes stay, because the old rules gave wrong values and positions in every new run too. The remedy to try is a version of the readers
+in table.bin, like `counts_empty_footer_lines`: an older run would keep its shapes, and fail a member whose values would differ.
