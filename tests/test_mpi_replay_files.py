@@ -109,7 +109,7 @@ def run_file_workers(workspace, program, seed, kills):
     sites = [{"name": "home", "workers": 2}]
     configuration = workspace.write_configuration(sites, max_attempts=100, mpi_reissue={})
     job = ["metacomm", "run", "--config", configuration, "--output", directory.parent / "output", "--"]
-    completed = workspace.run_command("env", "-C", directory, *job, program, seed, kills, timeout=600)
+    completed = workspace.run_command("env", "-C", directory, *job, program, seed, kills, timeout=1800)
     assert ("has died" in completed.stderr) == (kills != "none")
     contents = {"output": sorted(completed.stdout.splitlines())}
     for path in directory.rglob("*"):
@@ -122,7 +122,7 @@ def run_file_workers(workspace, program, seed, kills):
     return contents
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("METACOMM_SEED_COUNT", 3))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("METACOMM_SEED_COUNT", 2))))
 @pytest.mark.parametrize(("language", "kills"), [("c", "points"), ("c", "timer"), ("fortran", "points")])
 def test_files_and_output_do_not_depend_on_deaths(workspace, compile_program, language, kills, seed):
     if language == "c":

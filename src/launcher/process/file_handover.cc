@@ -65,18 +65,19 @@ class FileHandover {
   FileHandover(FileOverlay& overlay, FileHistory& history, const Handover& handover)
       : overlay_(overlay), history_(history), handover_(handover), open_(handover.open_copies) {}
 
-  std::set<fs::path> Run() {
+  HandoverResult Run() {
     for (const auto& [original, copy] : overlay_.copies()) CheckFixedCopy(original, copy);
     for (const auto& [original, copy] : overlay_.copies()) {
       if (!MustReplaceInode(original, copy)) continue;
       fs::rename(copy.path, original);
       settled_paths_.insert(original);
     }
-    for (auto& [path, file] : history_.changed_files) {
-      if (file.change_event_count >= handover_.event_count && !settled_paths_.contains(path))
-        UndoUnloggedChanges(path, file);
+    if (CanUndoUnloggedChanges()) {
+      for (auto& [path, file] : history_.changed_files) {
+        if (IsUnlogged(path, file) && !IsShared(path)) UndoUnloggedChanges(path, file);
+      }
+      RemoveEmptiedDirectories();
     }
-    RemoveEmptiedDirectories();
     // A directory follows its entries.
     for (const auto& [original, copy] : std::views::reverse(overlay_.copies())) {
       if (!settled_paths_.contains(original)) CompleteOriginal(original, copy);
@@ -89,7 +90,7 @@ class FileHandover {
       entry->second.version = ReadEntryVersion(path);
       entry->second.overwrites.clear();
     }
-    return std::move(settled_paths_);
+    return {std::move(settled_paths_), std::move(undone_changes_), std::move(signals_)};
   }
 
  private:
@@ -116,36 +117,80 @@ class FileHandover {
     }
   }
 
-  void UndoUnloggedChanges(const fs::path& path, ChangedFile& file) {
-    if (!history_.is_complete || IsShared(path) || overlay_.IsExempt(path)) return;
+  bool IsUnlogged(const fs::path& path, const ChangedFile& file) const {
+    return file.change_event_count >= handover_.event_count && !file.first_change_indices.empty() &&
+           !settled_paths_.contains(path) && !overlay_.IsExempt(path);
+  }
+
+  // Returns the file at the last event. Its path is empty if it was missing.
+  std::optional<fs::path> FindLoggedContents(const fs::path& path, const ChangedFile& file) {
     const Copy* copy = file.exclusive_since <= handover_.event_count ? overlay_.FindExactCopy(path) : nullptr;
-    const bool is_new = copy != nullptr ? !HasEntry(copy->path)
-                                        : file.creation_event_count >= handover_.event_count &&
-                                              file.replacement_event_count < handover_.event_count;
-    if (is_new && file.is_signal) {
-      // Others may have seen it. From now on, it counts as a file from before the job.
+    if (copy != nullptr && !HasEntry(copy->path)) return fs::path();
+    if (copy != nullptr)
+      return fs::is_directory(path.parent_path()) ? std::optional(copy->path) : std::nullopt;
+    const bool is_new = file.creation_event_count >= handover_.event_count &&
+                        file.replacement_event_count < handover_.event_count;
+    return is_new ? std::optional(fs::path()) : std::nullopt;
+  }
+
+  // A file that cannot be restored is written again. But its contents may now be only in a file that would be
+  // taken back, and a transaction under a lock needs its journal.
+  bool CanUndoUnloggedChanges() {
+    return history_.is_complete && std::ranges::all_of(history_.changed_files, [&](const auto& entry) {
+             const std::string& path = entry.first;
+             const ChangedFile& file = entry.second;
+             const auto is_unlogged = [&](const std::map<std::string, uint64_t>& event_counts) {
+               return event_counts.contains(path) && event_counts.at(path) >= handover_.event_count;
+             };
+             if (!IsUnlogged(path, file) || (!IsShared(path) && FindLoggedContents(path, file))) return true;
+             const bool is_replaced = file.replacement_event_count >= handover_.event_count;
+             return !((is_replaced && is_unlogged(history_.source_event_counts)) ||
+                      (!file.overwrites.empty() && is_unlogged(history_.lock_event_counts)));
+           });
+  }
+
+  void UndoUnloggedChanges(const fs::path& path, ChangedFile& file) {
+    const std::optional<fs::path> logged_contents = FindLoggedContents(path, file);
+    if (!logged_contents) return;
+    const fs::path& contents = *logged_contents;
+    if (contents.empty() && file.is_signal) {
+      signals_[path] = history_.creations[path].index;
+      // From now on, it counts as a file from before the job.
       file = {.version = file.version, .existed = true, .base_size = 0, .exclusive_since = 0};
       return;
     }
-    if (is_new) {
+    if (contents.empty()) {
       // Another rank may have opened it, and not yet have written its part.
       if (HasEntry(path) && !file.is_creation_exclusive && !IsFileUnused(path)) return;
-      if (fs::remove(path)) emptied_directories_.insert(path.parent_path());
-    } else if (copy != nullptr && fs::is_directory(path.parent_path())) {
-      ReplaceOriginal(copy->path, path);
+      if (!fs::remove(path)) return static_cast<void>(settled_paths_.insert(path));
+      for (fs::path parent = path.parent_path(); IsUnloggedCreation(parent); parent = parent.parent_path())
+        emptied_directories_.insert(parent);
     } else {
-      return;
+      ReplaceOriginal(contents, path);
     }
+    const auto change = file.first_change_indices.lower_bound(handover_.event_count);
+    undone_changes_[path] = change != file.first_change_indices.end() ? change->second : 0;
     settled_paths_.insert(path);
   }
 
-  // A directory that never had a file may be a lock or a signal, and stays.
+  bool IsUnloggedCreation(const std::string& path) const {
+    const auto entry = history_.creations.find(path);
+    return entry != history_.creations.end() && entry->second.event_count >= handover_.event_count;
+  }
+
+  // A new directory that has lost a file goes, with the signals in it.
   void RemoveEmptiedDirectories() {
-    for (const auto& [path, event_counts] : std::views::reverse(history_.exclusive_creations)) {
-      if (emptied_directories_.contains(path) && !event_counts.empty() &&
-          *event_counts.rbegin() >= handover_.event_count && rmdir(path.c_str()) == 0)
-        emptied_directories_.insert(fs::path(path).parent_path());
+    for (const auto& [path, creation] : history_.creations) {
+      if (IsUnloggedCreation(path) && !history_.changed_files.contains(path) && HasEntry(path))
+        signals_[path] = creation.index;
     }
+    for (const auto& [path, index] : std::views::reverse(signals_)) {
+      std::error_code ignored;
+      for (fs::path parent = path; parent.has_relative_path(); parent = parent.parent_path()) {
+        if (emptied_directories_.contains(parent)) fs::remove(path, ignored);
+      }
+    }
+    std::erase_if(signals_, [](const auto& entry) { return !HasEntry(entry.first); });
   }
 
   // Gives the original what the dead processes have not written.
@@ -163,7 +208,8 @@ class FileHandover {
     if (!is_written || !HasEntry(copy.path) || ReadEntryType(original) != fs::file_type::regular) return;
     // A buffer is flushed at another point if the lines have times in them, or if the file existed.
     const uint64_t size = fs::file_size(original), copy_size = fs::file_size(copy.path);
-    if (history_.is_complete && is_recorded && copy.is_exact && !IsShared(original)) {
+    if (history_.is_complete && is_recorded && copy.is_exact && !IsShared(original) &&
+        !IsUnlogged(original, *history_.FindChangedFile(original))) {
       CopyContentsInPlace(copy.path, original);
       settled_paths_.insert(original);
     } else if (size < copy_size && !copy.is_appended && (copy.is_exact || copy.is_extended == false)) {
@@ -176,11 +222,12 @@ class FileHandover {
   const Handover& handover_;
   const OpenCopies& open_;
   std::set<fs::path> settled_paths_, emptied_directories_;
+  std::map<std::string, uint64_t> undone_changes_, signals_;
 };
 
 }  // namespace
 
-std::set<fs::path> HandOverFiles(FileOverlay& overlay, FileHistory& history, const Handover& handover) {
+HandoverResult HandOverFiles(FileOverlay& overlay, FileHistory& history, const Handover& handover) {
   return FileHandover(overlay, history, handover).Run();
 }
 

@@ -20,9 +20,17 @@ struct Handover {
   OpenCopies open_copies;
 };
 
-// Updates `history`, and returns the paths of the files that now equal the replay's view. Throws, before it
-// changes anything, if a fixed copy cannot replace its original.
-std::set<std::filesystem::path> HandOverFiles(FileOverlay& overlay, FileHistory& history,
-                                              const Handover& handover);
+struct HandoverResult {
+  std::set<std::filesystem::path> settled_paths;  // Of the files that now equal the replay's view.
+  // For each file whose unlogged changes were taken back: the index of the first.
+  std::map<std::string, uint64_t> undone_changes;
+  // The directories, links and closed empty files that were created after the last event, with their indices.
+  // They stay, since others may have seen them.
+  std::map<std::string, uint64_t> signals;
+};
+
+// It takes back no change if a file that it cannot restore may have been moved or copied to another. Updates
+// `history`. Throws, before it changes anything, if a fixed copy cannot replace its original.
+HandoverResult HandOverFiles(FileOverlay& overlay, FileHistory& history, const Handover& handover);
 
 }  // namespace metacomm

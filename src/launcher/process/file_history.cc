@@ -73,6 +73,13 @@ void FileHistory::EndChange(const FileChange& change, uint64_t event_count) {
     file.overwrites.push_back({event_count, change.offset, change.checksum});
     if (file.overwrites.size() > kMaxOverwriteCount) file.overwrites.pop_front();
   }
+  if (change.kind == Kind::kWrite && !change.is_append && change.offset == previous_size && previous_size > 0)
+    file.extension_event_count = event_count;
+  file.first_change_indices.try_emplace(event_count, ++change_count);
+  if (file.first_change_indices.size() > kMaxOverwriteCount)
+    file.first_change_indices.erase(file.first_change_indices.begin());
+  if (change.kind == Kind::kCreate) creations[change.path] = {event_count, change_count};
+  if (change.kind == Kind::kSetEntry) source_event_counts[change.path] = event_count;
   file.is_signal = false;
   file.version = version;
   file.change_event_count = event_count;
@@ -91,6 +98,7 @@ void FileHistory::RecordInput(const std::string& path, uint64_t event_count) {
 }
 
 void FileHistory::DiscardEventsFrom(uint64_t event_count) {
+  std::erase_if(creations, [&](const auto& entry) { return entry.second.event_count >= event_count; });
   for (auto& [path, versions] : inputs)
     std::erase_if(versions, [&](const InputVersion& input) { return input.event_count >= event_count; });
   for (auto& [path, counts] : exclusive_creations)

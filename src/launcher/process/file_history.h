@@ -35,9 +35,12 @@ struct ChangedFile {
   std::optional<uint64_t> creation_event_count;
   bool is_creation_exclusive = false;  // No other process can have meant to create the same file.
   bool is_signal = false;              // The rank has created and closed it, and has not written it since.
-  std::deque<Overwrite> overwrites;    // The latest.
+  std::optional<uint64_t> extension_event_count;      // Of the latest write at its end without O_APPEND.
+  std::map<uint64_t, uint64_t> first_change_indices;  // By event count, for the latest counts.
+  std::deque<Overwrite> overwrites;                   // The latest.
   METACOMM_FIELDS(version, existed, is_shared, base_size, base_contents, exclusive_since, change_event_count,
-                  replacement_event_count, creation_event_count, is_creation_exclusive, is_signal, overwrites)
+                  replacement_event_count, creation_event_count, is_creation_exclusive, is_signal,
+                  extension_event_count, first_change_indices, overwrites)
 };
 
 // A version of a file that the rank has opened for reading, and has not written itself.
@@ -63,10 +66,16 @@ struct FileChange {
   uint64_t offset = 0;
   uint64_t size = 0, checksum = 0;  // Of a write's bytes. The checksum is 0 if they are unknown.
   bool is_exclusive = false;        // With O_EXCL.
+  bool is_append = false;
 };
 
 // Paths have no links.
 struct FileHistory {
+  struct Creation {
+    uint64_t event_count = 0, index = 0;
+    METACOMM_FIELDS(event_count, index)
+  };
+
   // Precedes the system call.
   FileChange BeginChange(FileChange change);
   // Follows it, unless it has failed. A call whose thread has died in it counts if the file differs.
@@ -89,8 +98,13 @@ struct FileHistory {
   std::map<std::string, std::multiset<uint64_t>> exclusive_creations;
   std::map<std::string, StreamHistory> streams;  // The key of standard output is empty.
   uint64_t kept_size = 0;                        // Of all contents.
+  uint64_t change_count = 0;                     // Gives each change and each exclusive creation its index.
+  std::map<std::string, Creation> creations;     // The latest of each path, exclusive or not.
+  // The latest event counts at which the rank has locked a file, and at which it may have put its contents
+  // elsewhere.
+  std::map<std::string, uint64_t> lock_event_counts, source_event_counts;
   METACOMM_FIELDS(launch_id, is_complete, was_killed, changed_files, inputs, exclusive_creations, streams,
-                  kept_size)
+                  kept_size, change_count, creations, lock_event_counts, source_event_counts)
 
  private:
   std::optional<std::string> KeepContents(const std::string& path, const FileVersion& version);

@@ -171,6 +171,12 @@ fs::path FileOverlay::SelectPath(const fs::path& original, Access access) {
 
 void FileOverlay::RestoreInput(const fs::path& path, uint64_t event_count, bool is_read_only) {
   const fs::path original = ResolveLinks(path, true);
+  // The rank has replaced a file from before the job, of which the history has no contents.
+  if (const ChangedFile* file = history_.FindChangedFile(original);
+      history_.is_complete && file != nullptr && file->existed && !file->is_shared &&
+      file->replacement_event_count && !file->base_contents &&
+      !(copies_.contains(original) && copies_.at(original).is_exact))
+    lost_inputs_.insert(original);
   const auto entry = history_.inputs.find(original);
   if (entry == history_.inputs.end() || HasKnownBase(original)) return;
   const std::vector<InputVersion>& versions = entry->second;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/system/process_status.h"
@@ -32,6 +33,12 @@ bool CanExecuteOriginal(const fs::path& copy, const fs::path& original) {
   if (access(copy.c_str(), X_OK) != 0 || access(original.c_str(), X_OK) != 0) return false;
   const std::string header = ReadScriptHeader(copy);
   return !header.empty() && header == ReadScriptHeader(original);
+}
+
+bool HasTextAfter(const fs::path& path, uint64_t offset, const std::string& text) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(offset));
+  return std::string(std::istreambuf_iterator<char>(file), {}).find(text) != std::string::npos;
 }
 
 std::set<std::string> ListSharedWritableMappings(pid_t pid) {
@@ -71,6 +78,19 @@ RankFiles::RankFiles(FileOverlay::Options options, FileHistory history, bool is_
 CallPlan RankFiles::BeginCall(pid_t thread_id, const SystemCallStop& stop,
                               const std::optional<PathCall>& path_call) {
   CallPlan plan;
+  if (HasEarlySignal() && path_call) {
+    for (const std::string& path : path_call->paths) {
+      if (!path.empty()) RemoveEarlySignals(empty_overlay_.ResolveLinks(path, false), false);
+    }
+  } else if (HasEarlySignal() && stop.number_or_result == SYS_getdents64) {
+    RemoveEarlySignals(ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(stop.arguments[0]))),
+                       true);
+  }
+  if (const FilteredCall* call = is_replaying_ ? nullptr : FindFilteredCall(stop);
+      call != nullptr &&
+      (call->operation == Operation::kLockFile || call->operation == Operation::kLockRange))
+    history_.lock_event_counts[ReadProcessLink(
+        thread_id, fmt::format("fd/{}", static_cast<int>(stop.arguments[0])))] = event_count_;
   if (path_call && is_replaying_) {
     RedirectPaths(*path_call, plan);
   } else if (path_call) {
@@ -98,6 +118,12 @@ void RankFiles::EndCall(pid_t thread_id, const CallPlan& plan, std::optional<int
   for (FileChange change : plan.changes) {
     if (!result && ReadEntryVersion(change.path) == change.previous_version) continue;
     if (result && change.kind == FileChange::Kind::kWrite) change.size = *result;
+    if (change.is_append) {
+      if (!result && !HasTextAfter(change.path, change.offset, plan.appended_text)) continue;
+      GetStream(change.path)
+          .FilterText(std::string_view(plan.appended_text).substr(0, change.size), event_count_, false);
+    }
+    undone_changes_.erase(change.path);
     history_.EndChange(change, event_count_);
     if (result && change.kind == FileChange::Kind::kCreate)
       created_paths_[{thread_id, *result}] = change.path;
@@ -107,6 +133,7 @@ void RankFiles::EndCall(pid_t thread_id, const CallPlan& plan, std::optional<int
   }
   if (plan.exclusive_path.empty() || !result) return;
   history_.exclusive_creations[plan.exclusive_path].insert(event_count_);
+  history_.creations[plan.exclusive_path] = {event_count_, ++history_.change_count};
   latest_creations_.push_back(plan.exclusive_path);
 }
 
@@ -181,6 +208,7 @@ void RankFiles::RecordPathCall(const PathCall& call, CallPlan& plan) {
     const fs::file_status status = fs::symlink_status(path, ignored);
     if (empty_overlay_.IsExempt(path) || fs::is_other(status) || fs::is_directory(status)) continue;
     if (is_input) history_.RecordInput(path, event_count_);
+    if (is_input && !call.IsOpenForWriting()) history_.source_event_counts[path] = event_count_;
     const bool is_exclusive = call.IsExclusiveCreation() && index + 1 == call.paths.size();
     if (is_exclusive) plan.exclusive_path = path;
     // An entry that is created without contents may be a lock or a signal, which a restart must not take
@@ -233,8 +261,7 @@ void RankFiles::BeginWrite(pid_t thread_id, const SystemCallStop& stop, const Wr
   if (!is_output && (call.path.empty() || (!is_copy && empty_overlay_.IsExempt(call.path)))) return;
   if (is_output || call.is_append) {
     if (update_check_ && !is_output) update_check_->RecordUse(call.path, Use::kAppend);
-    const std::string text = ReadWrittenText(thread_id, stop);
-    if (!text.empty()) plan.result = WriteStream(call, text);
+    WriteStream(call, ReadWrittenText(thread_id, stop), plan);
   } else if (is_copy && call.is_truncation) {
     overlay_.RecordTruncation(call.path, call.offset);
   } else if (is_copy) {
@@ -257,21 +284,49 @@ void RankFiles::CheckWrite(const WriteCall& call, uint64_t checksum) {
   if (call.offset <= rewritten_size) rewritten_size = call.offset + call.size;
   const bool is_replacement = call.is_truncation || rewritten_size >= call.version.size;
   update_check_->RecordUse(call.path, is_replacement ? Use::kReplace : Use::kWrite);
-  if (checksum != 0) update_check_->RecordOverwrite(call.path, call.offset, checksum);
+  update_check_->RecordWrite(call.path, call.offset, checksum);
 }
 
-int64_t RankFiles::WriteStream(const WriteCall& call, const std::string& text) {
+void RankFiles::WriteStream(const WriteCall& call, std::string text, CallPlan& plan) {
+  if (text.empty()) return;
   const Path* original = overlay_.FindOriginal(call.path);
   const std::string key = original != nullptr ? original->native() : call.path;
-  const std::string new_text = GetStream(key).FilterText(text, event_count_, is_replaying_);
-  int result = 0;
-  if (!is_replaying_) {
-    result = AppendText(key, original != nullptr ? key : call.descriptor_path, new_text);
-  } else if (!key.empty() && (original != nullptr || overlay_.IsExempt(key))) {
-    result = AppendText("", call.descriptor_path, text);
-    GetStream(key).TakeWithheldText();
+  StreamFilter& stream = GetStream(key);
+  if (!is_replaying_ && !key.empty() && original == nullptr && stream.IsCaughtUp()) {
+    plan.changes.push_back(
+        history_.BeginChange({.path = key, .offset = call.offset, .size = text.size(), .is_append = true}));
+    plan.appended_text = std::move(text);
+    return;
   }
-  return result < 0 ? result : std::ssize(text);
+  const std::string new_text = stream.FilterText(text, event_count_, is_replaying_);
+  if (is_replaying_ && !key.empty() && (original != nullptr || overlay_.IsExempt(key))) {
+    stream.TakeWithheldText();
+    return;
+  }
+  const int result = AppendText(key, original != nullptr ? key : call.descriptor_path, new_text);
+  plan.result = result < 0 ? result : std::ssize(text);
+}
+
+void RankFiles::RemoveEarlySignals(const Path& path, bool is_listing) {
+  const uint64_t first_index = std::ranges::min(std::views::values(undone_changes_));
+  std::erase_if(signals_, [&](const auto& signal) { return signal.second < first_index; });
+  const auto is_used = [&](const auto& signal) {
+    return path.empty() || signal.first.starts_with(path.native() + '/') ||
+           (!is_listing && signal.first == path);
+  };
+  const auto is_revealed = [&](const auto& signal) {
+    return path.empty() || (is_listing ? Path(signal.first).parent_path() == path : signal.first == path);
+  };
+  if (std::ranges::none_of(signals_, is_revealed)) return;
+  std::error_code ignored;
+  for (const auto& signal : std::views::reverse(signals_)) {
+    if (!is_used(signal)) continue;
+    const std::string& signal_path = signal.first;
+    if (!fs::is_regular_file(fs::symlink_status(signal_path, ignored)) || fs::is_empty(signal_path, ignored))
+      fs::remove(signal_path, ignored);
+    history_.changed_files.erase(signal_path);
+  }
+  std::erase_if(signals_, is_used);
 }
 
 int RankFiles::AppendText(const std::string& key, const std::string& descriptor_path, std::string_view text) {
@@ -280,7 +335,8 @@ int RankFiles::AppendText(const std::string& key, const std::string& descriptor_
   if (!file) return errno == ENXIO ? -EPIPE : -errno;
   fcntl(file.get(), F_SETFL, O_APPEND);
   if (key.empty()) return WriteAll(file.get(), text) ? 0 : -errno;
-  FileChange change = history_.BeginChange({.path = key, .size = text.size()});
+  FileChange change = history_.BeginChange({.path = key, .size = text.size(), .is_append = true});
+  undone_changes_.erase(key);
   change.offset = change.previous_version.size;
   const int result = WriteAll(file.get(), text) ? 0 : -errno;
   history_.EndChange(change, event_count_);
@@ -294,14 +350,18 @@ StreamFilter& RankFiles::GetStream(const std::string& key) {
 void RankFiles::EndReplay(pid_t rank_thread_id, const std::vector<pid_t>& thread_ids, bool has_moved) {
   if (!is_replaying_) return;
   if (has_moved) MarkHistoryIncomplete();
-  const std::set<Path> settled_paths = HandOverFiles(
+  auto [settled_paths, undone_changes, signals] = HandOverFiles(
       overlay_, history_, {event_count_, has_moved, ListOpenCopies(rank_thread_id, thread_ids)});
   is_replaying_ = false;
+  undone_changes_ = std::move(undone_changes);
+  signals_ = std::move(signals);
   for (const auto& [path, file] : history_.changed_files) {
     if (file.change_event_count < event_count_ || settled_paths.contains(path)) continue;
-    if (file.replacement_event_count < event_count_ && file.overwrites.empty()) continue;
     RepeatedUpdateCheck::Suspicion& suspicion = suspicions_[path];
-    suspicion.is_changed = file.replacement_event_count >= event_count_;
+    suspicion.is_gone = file.replacement_event_count >= event_count_;
+    suspicion.is_ahead = !undone_changes_.empty() && history_.streams.contains(path);
+    if (file.extension_event_count >= event_count_ && !file.is_shared)
+      suspicion.extended_size = file.version.size;
     for (const ChangedFile::Overwrite& overwrite : file.overwrites) {
       if (overwrite.event_count >= event_count_)
         suspicion.overwrites.emplace(overwrite.offset, overwrite.checksum);
@@ -311,7 +371,7 @@ void RankFiles::EndReplay(pid_t rank_thread_id, const std::vector<pid_t>& thread
     StreamFilter& stream = GetStream(key);
     if (!key.empty()) stream.SkipLinesBefore(event_count_);
     const auto suspicion = suspicions_.find(key);
-    if (settled_paths.contains(key) || (suspicion != suspicions_.end() && suspicion->second.is_changed))
+    if (settled_paths.contains(key) || (suspicion != suspicions_.end() && suspicion->second.is_gone))
       stream.ForgetEarlierLines();
     const std::string text = stream.TakeWithheldText();
     if (history_.is_complete || event_count_ == 0)
@@ -339,7 +399,8 @@ RepeatedUpdateCheck::Suspicion RankFiles::FindSuspicion(const Path& path) const 
                          file.change_time <= start_time_};
 }
 
-FileHistory RankFiles::GetHistory(bool was_killed) const {
+FileHistory RankFiles::TakeHistory(bool was_killed) {
+  if (HasEarlySignal()) RemoveEarlySignals({}, false);
   FileHistory history = history_;
   if (is_replaying_) return history;
   history.was_killed = was_killed;

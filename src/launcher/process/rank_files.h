@@ -18,6 +18,7 @@ struct CallPlan {
   std::optional<std::pair<uint64_t, uint64_t>> inode_patch;
   std::vector<FileChange> changes;
   std::string exclusive_path;
+  std::string appended_text;  // To the path of the only change.
 
   bool IsAltered() const { return !redirected_paths.empty() || result || inode_patch; }
 };
@@ -41,16 +42,19 @@ class RankFiles {
   // Some process is no longer traced.
   void MarkHistoryIncomplete() { history_.is_complete = false; }
   // For the rank's next process.
-  FileHistory GetHistory(bool was_killed) const;
+  FileHistory TakeHistory(bool was_killed);
 
   // Otherwise the calls that InstallFileCallFilter stops at suffice.
-  bool NeedsAllCalls() const { return is_replaying_ || update_check_ || !listings_.empty(); }
+  bool NeedsAllCalls() const {
+    return is_replaying_ || update_check_ || HasEarlySignal() || !listings_.empty();
+  }
   bool is_replaying() const { return is_replaying_; }
 
  private:
   using Path = std::filesystem::path;
   using Listing = std::vector<std::pair<std::string, Path>>;
 
+  bool HasEarlySignal() const { return !signals_.empty() && !undone_changes_.empty(); }
   void RedirectPaths(const PathCall& call, CallPlan& plan);
   void PatchInode(pid_t thread_id, const SystemCallStop& stop, CallPlan& plan) const;
   void ListDirectory(pid_t thread_id, const SystemCallStop& stop, CallPlan& plan);
@@ -59,9 +63,13 @@ class RankFiles {
   void CheckPathCall(const PathCall& call);
   void BeginWrite(pid_t thread_id, const SystemCallStop& stop, const WriteCall& call, CallPlan& plan);
   void CheckWrite(const WriteCall& call, uint64_t checksum);
-  // The tracer performs these itself, so that the history is exact wherever the rank dies. Returns the
-  // result.
-  int64_t WriteStream(const WriteCall& call, const std::string& text);
+  // The tracer performs a write that it may shorten, and each one to standard output, of which it could not
+  // tell after a death whether it has happened.
+  void WriteStream(const WriteCall& call, std::string text, CallPlan& plan);
+  // Precedes a use of `path`, or with `is_listing` of its entries. The program may skip work for a signal, so
+  // one goes while an earlier change that was taken back is still to be repeated. An empty path stands for
+  // all.
+  void RemoveEarlySignals(const Path& path, bool is_listing);
   // `key` is as in FileHistory::streams. Returns 0 or a negative errno value.
   int AppendText(const std::string& key, const std::string& descriptor_path, std::string_view text);
   StreamFilter& GetStream(const std::string& key);
@@ -78,6 +86,8 @@ class RankFiles {
   std::map<std::pair<pid_t, int>, Listing> listings_;  // The remaining entries, by thread and descriptor.
   std::map<std::pair<pid_t, int>, std::string> created_paths_;  // Of open files, with the same keys.
   std::vector<std::string> latest_creations_;  // The exclusive ones since the latest event of the program.
+  std::map<std::string, uint64_t> undone_changes_,
+      signals_;  // As in HandoverResult, until they are repeated.
   std::optional<RepeatedUpdateCheck> update_check_;
   std::map<Path, RepeatedUpdateCheck::Suspicion> suspicions_;  // From the history.
   std::map<Path, uint64_t> rewritten_sizes_;  // From the start of each file, during the check.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 
 namespace metacomm {
 
@@ -21,6 +22,9 @@ class RepeatedUpdateCheck {
   struct Suspicion {
     bool is_changed = false;   // So any change of it may be a repetition.
     bool is_replaced = false;  // So a replacement may be one. Other ranks may update their parts in place.
+    bool is_gone = false;      // It is known to have replaced the contents that its task began with.
+    bool is_ahead = false;     // It has appended lines that follow changes which were taken back.
+    std::optional<uint64_t> extended_size;    // It has written at the end, up to this size.
     std::map<uint64_t, uint64_t> overwrites;  // The checksums of its first writes in place, by their offsets.
   };
 
@@ -30,7 +34,7 @@ class RepeatedUpdateCheck {
 
   // Both precede the system call, and throw once a suspected file is read and changed.
   void RecordUse(const std::filesystem::path& path, Use use);
-  void RecordOverwrite(const std::filesystem::path& path, uint64_t offset, uint64_t checksum);
+  void RecordWrite(const std::filesystem::path& path, uint64_t offset, uint64_t checksum);
 
  private:
   struct UsedFile {

@@ -40,7 +40,8 @@ FileOverlay::Options MakeOverlayOptions() {
   FileOverlay::Options options{
       data_directory / fmt::format(".metacomm-replay-{}-{}", GetEnvironmentVariable("METACOMM_RANK"),
                                    GetEnvironmentVariable("METACOMM_INCARNATION")),
-      {"/proc", "/sys", data_directory},
+      {"/proc", "/sys", data_directory,
+       fs::weakly_canonical(GetEnvironmentVariable("METACOMM_JOB_DIRECTORY"), error)},
       fs::weakly_canonical(fs::temp_directory_path(error), error),
       fs::current_path(error)};
   if (!options.working_directory.native().starts_with("/dev/"))
@@ -328,7 +329,7 @@ void RunReplayTracer(pid_t command_id, int socket, ProcessRecord& record, bool i
   SendMessage(socket, AsBytes(is_attached ? "" : fmt::format("ptrace failed: {}", std::strerror(errno))));
   try {
     if (const std::optional<bool> was_killed = ReplayTracer(command_id, record, files).TraceCalls())
-      history_file.StoreHistory(files.GetHistory(*was_killed));
+      history_file.StoreHistory(files.TakeHistory(*was_killed));
   } catch (const std::exception& error) {
     fmt::print(stderr, "metacomm: rank {} was restarted, and {}\n", GetEnvironmentVariable("METACOMM_RANK"),
                DescribeReplayFailure(error, files.is_replaying()));

@@ -104,7 +104,7 @@ void StreamFilter::ForgetEarlierLines() {
 
 StreamHistory StreamFilter::GetHistory() const {
   StreamHistory history = own_;
-  if (next_index_ == earlier_.GetEndIndex() && earlier_.partial_size == 0) return history;
+  if (IsCaughtUp()) return history;
   for (uint64_t index = next_index_; index < earlier_.GetEndIndex(); ++index) {
     history.lines.push_back(index < earlier_.first_index ? StreamHistory::Line()
                                                          : earlier_.lines[index - earlier_.first_index]);

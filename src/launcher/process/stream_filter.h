@@ -44,6 +44,8 @@ class StreamFilter {
   void SkipLinesBefore(uint64_t event_count);
   // The stream no longer has the lines that this process has yet to repeat.
   void ForgetEarlierLines();
+  // Whether FilterText will drop nothing.
+  bool IsCaughtUp() const { return next_index_ == earlier_.GetEndIndex() && earlier_.partial_size == 0; }
   // For the next process.
   StreamHistory GetHistory() const;
 
