@@ -6,8 +6,7 @@ import pytest
 from table_support import format_numbered_table, list_column, run_table
 
 SIDE_EFFECT_MODEL = 'printf $(($1 + 1)).5 | tee "$2/report$1"'
-# No script names the variable of the site away.
-BINARY_MODEL = "printf $(($1 + 1)).5 > peak; printf '\\001%s' $(env | grep -c ^BASIN_) > map.bin"
+BINARY_MODEL = '"$2/model.$METACOMM_SITE" $1'
 
 
 def run_sites(workspace, script, row_count, worker_counts, *options, expected_status=0, **settings):
@@ -16,6 +15,8 @@ def run_sites(workspace, script, row_count, worker_counts, *options, expected_st
         {"name": "home", "workers": worker_counts[0]},
         {"name": "away", "workers": worker_counts[1], "command_prefix": ["env", "BASIN_NAME=upper"]},
     ]
+    if (directory := workspace.directory / "away_project").exists():
+        sites[1]["working_directory"] = str(directory)
     return run_table(
         workspace,
         format_numbered_table(row_count),
@@ -53,7 +54,16 @@ def test_repeated_command_checks_the_site_again(workspace, is_correct):
     assert is_correct or "does not reproduce" in job.read_output()
 
 
+def write_binary_models(workspace):
+    for site in ("home", "away"):
+        script = f"#!/bin/sh\nprintf $(($1 + 1)).5 > peak; printf '\\001{site}' > map.bin\n"
+        workspace.write_file(f"model.{site}", script, 0o755)
+    # Otherwise the sites would be known to have the same files.
+    (workspace.directory / "away_project").mkdir()
+
+
 def test_binary_output_alone_is_accepted_without_a_check(workspace):
+    write_binary_models(workspace)
     run_sites(workspace, BINARY_MODEL, 2, (1, 0), "--output-file", "map.bin")
     job = run_sites(workspace, BINARY_MODEL, 4, (0, 1), "--output-file", "map.bin", expected_status=2)
     assert "--output-array" in job.read_output() and "result_tolerance = inf" in job.read_output()
@@ -62,6 +72,7 @@ def test_binary_output_alone_is_accepted_without_a_check(workspace):
 
 
 def test_binary_output_beside_a_number_gives_a_warning(workspace):
+    write_binary_models(workspace)
     options = ["--output-file", "map.bin", "--output-column", "peak=peak,shape=scalar"]
     run_sites(workspace, BINARY_MODEL, 2, (1, 0), *options)
     assert "the bytes of map_bin" in run_sites(workspace, BINARY_MODEL, 4, (0, 1), *options).read_output()

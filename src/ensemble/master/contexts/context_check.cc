@@ -148,7 +148,7 @@ void ContextCheck::RecordOutcome(const Reproduction::Outcome& outcome) {
                          INFINITY);
   }
   if (outcome.has_only_binary_fields && !record.has_changed_files &&
-      !AreLiveVariables(registry_.job(), differences_)) {
+      !std::ranges::all_of(differences_, IsVariableDifference)) {
     const std::string obstacle = fmt::format(
         "it {}, and the result has no numbers to compare. Save some, as with --output-array", change);
     return RecordFailure(DescribeContext(record, DescribeObstacle(scope, obstacle), differences_), INFINITY,
@@ -173,6 +173,11 @@ void ContextCheck::RecordOutcome(const Reproduction::Outcome& outcome) {
                            .dry_fields = earlier ? earlier->dry_fields : coverage.dry_fields,
                            .is_informative = coverage.Covers({}) || (earlier && earlier->is_informative)};
   for (const std::string& path : coverage.informative_fields) agreement.dry_fields.erase(path);
+  // Those that only the held execution has had are random.
+  if (const auto held_sample = earlier ? held_units_.SampleHeldResult(id_, unit_id) : std::nullopt) {
+    const FieldCoverage held_coverage = MeasureCoverage(*held_sample);
+    for (const std::string& path : held_coverage.informative_fields) agreement.dry_fields.erase(path);
+  }
   if (earlier && agreement.remark.empty()) agreement.remark = earlier->remark;
   // A trial has no other unit, and changed files are no other build.
   if (registry_.IsPreflightResume() || record.has_changed_files) agreement.dry_fields.clear();

@@ -76,6 +76,7 @@ class ContextCheck {
     uint64_t saved_count = 0;  // Of the job, when the latest search began.
     bool has_found_own_unit = false;
     bool has_found_unit = false;  // In the latest search. It has not been compared.
+    bool was_at_end = false;      // It has begun at the end of a round.
     int repetition_count = 0;     // Of searches at the end of a round.
     TimePoint next_sample_time;   // Of a batch that may be held.
     uint64_t held_count = 0;      // The context's results when a batch was held without a sample.

@@ -8,6 +8,18 @@ constexpr const char* kRepetitionFailure = "fails when it is repeated";
 // The unit itself may end its workers.
 constexpr int kMaxLossCount = 3;
 
+// A search selects the rare outcomes of a random model, which no execution repeats. Removes the dry fields of
+// `agreement` that are informative only in `saved_sample`, and returns whether there were any.
+bool RemoveUnrepeatedFields(const ValueSample& saved_sample, const ValueSample& sample,
+                            StageAgreement& agreement) {
+  const FieldCoverage saved_coverage = MeasureCoverage(saved_sample), coverage = MeasureCoverage(sample);
+  const size_t count = std::erase_if(agreement.dry_fields, [&](const std::string& path) {
+    return saved_coverage.informative_fields.contains(path) && coverage.dry_fields.contains(path);
+  });
+  agreement.is_informative |= count > 0;
+  return count > 0;
+}
+
 }  // namespace
 
 bool ContextCheck::Occupies(uint32_t context_id) const {
@@ -83,6 +95,21 @@ void ContextCheck::HandleResult(const ContextResult& result) {
                                            result.input_files, context().record.site))
     attempt.has_reused_output = true;
   if (!attempt.reproduction) return HandlePeerResult(result);
+  Comparison& comparison = GetComparison(attempt.scope);
+  if (std::optional<StageAgreement> agreement = registry_.FindAgreement(id_, attempt.scope.GetName());
+      agreement && result.sample && attempt.reproduction->stage() == ReproductionStage::kFirst &&
+      (attempt.reference_site || comparison.series.is_reversed) && !comparison.uses_held_unit &&
+      RemoveUnrepeatedFields(attempt.expected_sample, *result.sample, *agreement)) {
+    registry_.RecordAgreement(id_, attempt.scope.GetName(), *agreement);
+    const ContextRecord* peer = attempt.scope.FindPeer();
+    if (peer == nullptr || (peer->id != result.context_id && services_.is_busy(peer->id)))
+      return EndAttempt();
+    // Two new executions show whether the field is random.
+    comparison.series.is_reversed = false;
+    attempt.reference_site.reset();
+    attempt.reproduction.reset();
+    return attempt.task.SetExecutor(peer->id);
+  }
   attempt.reproduction->AddExecution(result.sample, attempt.task.GetStageDuration());
 }
 

@@ -13,6 +13,8 @@ constexpr Duration kFirstRetryInterval = 5s;
 constexpr uint64_t kSearchGrowthRatio = 4;
 // At the end of a round, it is repeated this often if the unit that it has found could not be compared.
 constexpr int kMaxFinalSearchCount = 3;
+// If only dry results have been compared by then, it reads all the others, this many at a time.
+constexpr uint64_t kExhaustiveSearchUnitCount = 16384;
 // Batches that cannot be sampled are held whenever the context's results have grown by this factor.
 constexpr uint64_t kHoldGrowthFactor = 4;
 // It keeps the sampling of batches to a few percent of the master's time.
@@ -265,7 +267,9 @@ bool ContextCheck::SeekInformativeUnit(const CheckScope& scope, const StageAgree
   const bool may_repeat = registry_.progress().has_round_ended && search.has_found_unit &&
                           search.repetition_count < kMaxFinalSearchCount &&
                           (scope.FindPeer() != nullptr || !search.has_found_own_unit);
-  if (search.phase == kIdle && (saved_count > search.saved_count + growth || may_repeat)) {
+  const bool is_first_at_end = registry_.progress().has_round_ended && !search.was_at_end;
+  if (search.phase == kIdle && (saved_count > search.saved_count + growth || is_first_at_end || may_repeat)) {
+    search.was_at_end = registry_.progress().has_round_ended;
     search.repetition_count += may_repeat ? 1 : 0;
     search.saved_count = saved_count;
     search.has_found_unit = false;
@@ -282,9 +286,13 @@ bool ContextCheck::SeekInformativeUnit(const CheckScope& scope, const StageAgree
     if (RangeSet others = units.Subtract(comparison.series.failed_units); !others.empty())
       units = std::move(others);
     if (units.empty()) continue;
+    const bool is_exhaustive = registry_.progress().has_round_ended && !agreement.is_informative;
+    const uint64_t count = is_exhaustive ? kExhaustiveSearchUnitCount : ContextHistory::kReferenceUnitCount;
+    if (is_exhaustive && units.size() > count && !search.has_found_unit)
+      search.phase = is_own ? kOwnUnits : kUnitsOfOthers;
     services_.loader.RequestUnit({id_, scope.index(),
-                                  SelectSpreadUnits(units, ContextHistory::kReferenceUnitCount), true,
-                                  agreement.dry_fields});
+                                  is_exhaustive ? units.TakeFirst(count) : SelectSpreadUnits(units, count),
+                                  true, agreement.dry_fields});
     return true;
   }
   return false;

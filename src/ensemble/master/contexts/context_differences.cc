@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "ensemble/context/environment.h"
+#include "ensemble/master/generations/environment_checker.h"
 
 namespace metacomm {
 namespace {
@@ -81,7 +82,8 @@ bool IsVariableDifference(const std::string& difference) { return difference.sta
 
 bool AreLiveVariables(const JobDescription& job, std::span<const std::string> differences) {
   return !differences.empty() && std::ranges::all_of(differences, [&](const std::string& difference) {
-    return IsVariableDifference(difference) && MatchesVariable(job.live_variables, difference.substr(1));
+    return IsVariableDifference(difference) && (MatchesVariable(job.live_variables, difference.substr(1)) ||
+                                                IsToolVariable(difference.substr(1)));
   });
 }
 

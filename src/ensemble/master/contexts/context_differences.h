@@ -11,7 +11,7 @@ std::vector<std::string> ListContextDifferences(const ContextRegistry& registry,
 // Returns the differences from the most similar trusted context. They are complete once it has a result.
 std::vector<std::string> CompareWithTrusted(const ContextRegistry& registry, const ContextRecord& record);
 bool IsVariableDifference(const std::string& difference);
-// Whether there are `differences`, and the configuration declares each of them in live_variables.
+// Whether there are `differences`, and each is in live_variables, or is the variable of a tool.
 bool AreLiveVariables(const JobDescription& job, std::span<const std::string> differences);
 // Returns "site NAME (host NAME) PREDICATE. It differs in ...".
 std::string DescribeContext(const ContextRecord& record, const std::string& predicate,

@@ -11,7 +11,8 @@
 namespace metacomm {
 namespace {
 
-// A search for sought fields reads no further result after this many bytes.
+// A search for sought fields reads this many bytes of stored fields, and as many of the log for each
+// ContextHistory::kReferenceUnitCount candidates.
 constexpr uint64_t kMaxSearchedSize = 16 << 20;
 
 bool HasOmittedSoughtField(const ValueSample& sample, const std::set<std::string>& sought_fields) {
@@ -27,9 +28,12 @@ std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& u
                                          const std::set<std::string>& sought_fields) {
   std::optional<CheckedUnit> reference;
   bool is_informative = false;
-  uint64_t searched_size = 0;
+  const uint64_t max_size =
+      kMaxSearchedSize * std::max<uint64_t>(1, units.size() / ContextHistory::kReferenceUnitCount);
+  uint64_t searched_size = 0, stored_size = 0;
+  std::set<BlobDigest> digests;  // Of the stored fields that were read.
   units.ForEach([&](uint64_t unit_id) {
-    if (is_informative || searched_size > kMaxSearchedSize) return;
+    if (is_informative || searched_size > max_size) return;
     const StoredResult result = reader.ReadResult(unit_id);
     // A model's restart file may not have its whole state.
     if (result.cost.restart_count > 0) return;
@@ -37,10 +41,17 @@ std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& u
     if (!sought_fields.empty()) searched_size += result.bytes.size();
     if (!sought_fields.empty() && HasStoredFields(*type)) {
       const ValueSample sample = SampleLoggedResult(type, result.bytes, decode_file, nullptr);
-      if (!MeasureCoverage(sample).Covers(sought_fields) && !HasOmittedSoughtField(sample, sought_fields))
-        return;
-      for (const StoredField& field : ListStoredFields(*type, result.bytes))
-        searched_size += field.reference.id.size;
+      if (!MeasureCoverage(sample).Covers(sought_fields)) {
+        if (!HasOmittedSoughtField(sample, sought_fields) || stored_size > kMaxSearchedSize) return;
+        uint64_t size = 0;
+        const size_t digest_count = digests.size();
+        for (const StoredField& field : ListStoredFields(*type, result.bytes)) {
+          digests.insert(field.reference.id.digest);
+          size += field.reference.id.size;
+        }
+        if (digests.size() == digest_count) return;
+        stored_size += size;
+      }
     }
     ValueSample sample = SampleLoggedResult(type, result.bytes, decode_file, blob_reader);
     is_informative = MeasureCoverage(sample).Covers(sought_fields);

@@ -15,14 +15,6 @@ namespace {
 
 constexpr size_t kMaxListedVariableCount = 8;
 
-// Installed packages name these, and no result depends on them.
-bool IsToolVariable(const std::string& name) {
-  return MatchesVariable(
-      {"EDITOR", "VISUAL", "*PAGER", "BROWSER", "*COLOR*", "CONDA*", "VIRTUAL_ENV*", "PYTHON*", "PYTEST_*",
-       "JPY_*", "JUPYTER*", "VSCODE_*", "MPLBACKEND", "*_PROXY", "*_proxy"},
-      name);
-}
-
 }  // namespace
 
 std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
@@ -35,6 +27,18 @@ std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
 
 bool IsSearchOrLocaleVariable(const std::string& name) {
   return MatchesVariable({"*PATH", "LD_*", "LANG", "LANGUAGE", "LC_*", "TZ"}, name);
+}
+
+bool IsToolVariable(const std::string& name) {
+  static const std::vector<std::string> kPatterns = {
+      "EDITOR",         "VISUAL",           "*PAGER",     "BROWSER",         "*COLOR*",
+      "CONDA*",         "VIRTUAL_ENV*",     "PYTHON*",    "PYTEST_*",        "JPY_*",
+      "JUPYTER*",       "VSCODE_*",         "MPLBACKEND", "*_PROXY",         "*_proxy",
+      "GPG_*",          "GNOME_*",          "KDE_*",      "KONSOLE_*",       "VTE_*",
+      "KITTY_*",        "ALACRITTY_*",      "WEZTERM_*",  "ITERM_*",         "WT_*",
+      "WSL_*",          "WAYLAND_*",        "DESKTOP_*",  "SESSION_MANAGER", "INVOCATION_ID",
+      "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "GIT_ASKPASS"};
+  return MatchesVariable(kPatterns, name);
 }
 
 std::string FormatVariableNames(const std::set<std::string>& names) {

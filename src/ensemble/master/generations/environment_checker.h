@@ -11,6 +11,9 @@ namespace metacomm {
 
 // Scripts and static executables name these whatever they compute.
 bool IsSearchOrLocaleVariable(const std::string& name);
+// Those of terminals, desktops, editors and Python. Installed packages name them, and no result depends on
+// them.
+bool IsToolVariable(const std::string& name);
 std::string FormatVariableNames(const std::set<std::string>& names);
 // `patterns` are the configuration's live_variables.
 std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
