@@ -60,7 +60,7 @@ std::optional<FinalityRecord> FinalizeResults(StudyPlanner& planner) {
     return planner.members().GetMember(member).state == MemberState::kCommitted &&
            !is_provisional[member.stage_index][member.index];
   };
-  const FinalityRecord record{
+  FinalityRecord record{
       .commands = results.commands.value(),
       .final_units = SelectCurrentUnits(
           planner, RangeSet(0, planner.unit_count()).Subtract(results.final_units), is_final)};
