@@ -157,10 +157,12 @@ def check_temporary_fields_are_deleted(history):
 
 
 def check_study_exit_statuses(history):
-    """Status 1 is right only for full stores."""
+    """Status 1 is right only for full stores, and for fields that an erased disk has lost."""
     yield from check_exit_statuses(history)
+    has_erased = any(fault.keys.get("erase") for fault in history.select("fault"))
     for event in history.select("exit"):
-        if event.exit_status == 1 and "store_size" not in event.output:
+        is_true_loss = has_erased and "have lost a field with store=site" in event.output
+        if event.exit_status == 1 and "store_size" not in event.output and not is_true_loss:
             yield f"`metacomm run` has exited with 1: {event.output}"
 
 

@@ -178,10 +178,18 @@ class StudyScenario(SiteScenario):
             self.campaign.job = job
         yield
 
+    def has_reported_lost_fields(self):
+        job = self.campaign.job
+        return job.process.returncode == 1 and "have lost a field with store=site" in job.read_output()
+
     def finish_job(self):
         """Follows the advice of a run whose stores are full."""
         super().finish_job()
-        while self.campaign.job.process.returncode == 1 and self.store_size:
+        while (
+            self.campaign.job.process.returncode == 1
+            and self.store_size
+            and not self.has_reported_lost_fields()
+        ):
             assert "store_size" in self.campaign.job.read_output(), self.campaign.job.read_output()
             self.store_size *= 2
             self.record_event("store_growth", store_size=self.store_size)
@@ -205,7 +213,9 @@ class StudyScenario(SiteScenario):
 
     def record_results(self, kind):
         job, directory = self.campaign.job, self.workspace.directory
-        assert job.process.returncode == 0, job.read_output()
+        assert job.process.returncode == 0 or (kind == "final" and self.has_reported_lost_fields()), (
+            job.read_output()
+        )
         job.verify_results()
         stages = {
             stage: parse_stage(job.export_rows("--stage", stage, "--fields", "token,input_sum"))
@@ -225,7 +235,7 @@ class StudyScenario(SiteScenario):
         return stored_tokens
 
     def record_final_state(self):
-        if self.record_results("final") is None:
+        if self.record_results("final") is None or self.has_reported_lost_fields():
             self.workspace.run_metacomm("retry", "output", "--lost-fields")
             self.campaign.job = self.start_launcher()
             self.finish_job()
