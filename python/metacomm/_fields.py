@@ -13,7 +13,7 @@ from collections.abc import Container
 from typing import Any
 
 from ._adapters import get_type_name, is_plain_array
-from ._labels import AttributedNumber, convert_labelled_values
+from ._labels import AttributedNumber, convert_labelled_values, get_attributes
 from ._values import (
     BUILTIN_SCHEMAS,
     DTYPE_NAMES,
@@ -163,9 +163,11 @@ def apply_encoding(field: AnnotatedArray, attributes: dict[Any, Any]) -> None:
     typed_markers = numpy.array(markers, values.dtype.name)
     if field.missing_value:
         typed_markers = numpy.append(numpy.frombuffer(field.missing_value, values.dtype.name), typed_markers)
-    scale, offset = attributes.get("scale_factor", 1), attributes.get("add_offset", 0)
+    scale, offset = float(attributes.get("scale_factor", 1)), float(attributes.get("add_offset", 0))
     if scale != 1 or offset != 0:
-        unpacked = values.astype("f8") * scale + offset
+        is_unsigned = values.dtype.kind == "i" and str(attributes.get("_Unsigned")).lower() == "true"
+        packed = values.astype(f"u{values.itemsize}") if is_unsigned else values
+        unpacked = packed.astype("f8") * scale + offset
         field.values = numpy.where(numpy.isin(values, typed_markers), numpy.nan, unpacked)
         field.missing_value = b""
     elif markers:
@@ -195,7 +197,7 @@ def annotate_labelled_array(name: str, path: str, value: Any) -> dict[str, Annot
         coordinate.attributes["coordinate_of"] = path
         sources[f"{name}.{coordinate_name}"] = source
     for field_name, (source, names) in sources.items():
-        field = apply_attributes(fields[field_name], getattr(source, "attrs", {}))
+        field = apply_attributes(fields[field_name], get_attributes(source))
         if names:
             field.attributes["dimensions"] = "/".join(map(str, names))
     # rioxarray keeps the reference system in a scalar coordinate.

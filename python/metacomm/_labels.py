@@ -13,6 +13,14 @@ class AttributedNumber:
     attrs: dict[Any, Any]
 
 
+def get_attributes(value: Any) -> dict[Any, Any]:
+    """Only the `attrs` of a DataArray follow CF. Of those of pandas, only the descriptions count."""
+    attributes = getattr(value, "attrs", {})
+    if type(value).__name__ == "DataArray":
+        return attributes
+    return {key: attributes[key] for key in ("units", "long_name", "standard_name") if key in attributes}
+
+
 def list_axes(value: Any) -> list[Any]:
     """Returns the labels of each dimension. A dimension without a coordinate has its positions."""
     return [value.get_index(name) for name in value.dims] if hasattr(value, "get_index") else value.axes
@@ -83,7 +91,9 @@ def convert_labelled_values(value: Any, keeps_attributes: bool) -> Any:
         if keeps_attributes and value.attrs and series.ndim == 1:
             number_type = sys.modules["numpy"].number
             parts = {
-                label: AttributedNumber(part, value.attrs) if isinstance(part, number_type) else part
+                label: AttributedNumber(part, get_attributes(value))
+                if isinstance(part, number_type)
+                else part
                 for label, part in parts.items()
             }
         return convert_labelled_values(parts, keeps_attributes)

@@ -374,9 +374,18 @@ def make_encoder(schema: Schema) -> Encoder:
     import numpy
 
     dtype = numpy.dtype(DTYPE_NAMES[schema if isinstance(schema, str) else schema[1]])
+
+    def encode_elements(value: Any) -> bytes:
+        if dtype.kind == "f" and (array := numpy.asarray(value)).dtype.kind in "iu":
+            for integer in (
+                array[(array > 2**53) | (array < -(2**53))].tolist() if array.itemsize == 8 else ()
+            ):
+                encode_float(integer)  # It refuses an integer that has no exact float value.
+        return numpy.asarray(value, dtype).tobytes()
+
     if schema[0] == "vector":
-        return lambda value: VECTOR_LENGTH.pack(len(value)) + numpy.asarray(value, dtype).tobytes()
-    return lambda value: numpy.asarray(value, dtype).tobytes()
+        return lambda value: VECTOR_LENGTH.pack(len(value)) + encode_elements(value)
+    return encode_elements
 
 
 def make_record_decoder(schema: Schema, copies_arrays: bool) -> Decoder:

@@ -102,3 +102,15 @@ def test_results_read_nothing_of_a_later_run_at_their_path(run_script):
                 pass
         assert metacomm.open("first")["value"][0] == 10
     """)
+
+
+def test_packed_data_array_may_be_unsigned_or_have_its_scale_as_text(run_script):
+    run_script("""
+        import xarray
+
+        def simulate(index):
+            packing = {"scale_factor": "0.5", "_Unsigned": "true"}
+            return xarray.DataArray(numpy.int8([-56]), dims="x", attrs=packing)
+
+        assert metacomm.map(simulate, {"index": [0]}, output="output", workers=1)["value"][0] == [100]
+    """)

@@ -77,7 +77,7 @@ void CheckThousandsPoint(const OutputDeclaration& declaration, const TextLayout&
                          std::string_view text) {
   struct ColumnEvidence {
     std::string point_example;
-    size_t max_digit_count = 0;  // Of its integers.
+    size_t max_digit_count = 0;  // Of its integers but 0, which many models print without decimals.
   };
   std::map<size_t, ColumnEvidence> columns;
   ColumnEvidence all_columns;
@@ -92,7 +92,7 @@ void CheckThousandsPoint(const OutputDeclaration& declaration, const TextLayout&
       if (index != layout.column_index.value_or(index)) continue;
       for (ColumnEvidence* column : {&columns[index], &all_columns}) {
         if (column->point_example.empty()) column->point_example = evidence.ambiguous_point_example;
-        if (ClassifyCell(cell) == CellKind::kInteger)
+        if (cell != "0" && ClassifyCell(cell) == CellKind::kInteger)
           column->max_digit_count =
               std::max<size_t>(column->max_digit_count, std::ranges::count_if(cell, IsDigit));
       }

@@ -230,6 +230,7 @@ TEST(TextReaderTest, PointAmongIntegersIsAmbiguousBetweenSemicolons) {
                 {",column=Q,decimal=point", "t;Q\n1;950\n2;1.200\n", "950 1.2"},
                 {",column=Q", "t;Q\n0.5;950\n2;1.200\n", "950 1.2"},
                 {",column=Q", "t;Q\n1;9500\n2;1.200\n", "9500 1.2"},
+                {",column=2", "1;0\n2;1.234\n3;12.345\n", "0 1.234 12.345"},
                 {"", "1;1.200\n2;3.400\n", "1 1.2 2 3.4"}});
 }
 
