@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <ranges>
 
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
@@ -50,6 +51,14 @@ void Comparison::CheckNumber() const {
 
 void Comparison::CheckColumn(const MemberTable& table, size_t column_index) const {
   if (!IsEquality()) CheckNumber();
+  const bool is_quoted = operand_.size() >= 2 && operand_.front() == operand_.back() &&
+                         (operand_.front() == '\'' || operand_.front() == '"');
+  const auto has_operand = [&](uint64_t row) { return table.GetCell(row, column_index) == operand_; };
+  if (is_quoted && std::ranges::none_of(std::views::iota(uint64_t{0}, table.row_count()), has_operand)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("--where {}: quotes are part of the text, and no cell has them; write {}{}{}",
+                            QuoteText(text_), name_, operator_, operand_.substr(1, operand_.size() - 2)));
+  }
   if (table.IsTextColumn(column_index) && IsEquality()) return;
   for (uint64_t row = 0; row < table.row_count(); ++row) {
     if (ParseIntegerOrDouble(table.GetCell(row, column_index)).has_value() == number_.has_value()) return;

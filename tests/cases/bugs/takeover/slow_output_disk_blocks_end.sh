@@ -6,7 +6,6 @@
 # Cause: MasterCore::CheckEnd waits for LogReplicator::IsCurrentOrSilent (src/result_log/replication/log_replicator.cc), which compares the
 # follower's position with the latest commit, not with final_position_. The master commits a heartbeat every 2.2 s, so it never catches up.
 # CONTROL=1 leaves the disk fast.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 cat > slow_sync.c <<C
