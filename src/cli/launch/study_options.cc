@@ -143,7 +143,7 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
   options.prepare =
       [study, resume = StudyResumeOptions{may_append, options.accepts_changes, file_options.site_names},
        adopts_run = options.adopts_run](const Path& directory) mutable {
-        resume.replaces_log = adopts_run && IsRestoredBackup(directory);
+        resume.adopted_lineage = adopts_run ? FindAdoptedLineage(directory) : std::nullopt;
         RefuseForeignSummaries(*study, directory);
         InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
         StoreInputFiles(MergeStageFiles(*study), directory);

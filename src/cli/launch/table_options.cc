@@ -152,7 +152,7 @@ void ConfigureTableRun(const TableArguments& arguments, bool may_append, RunOpti
         *job, directory,
         {may_append, accepts_changes, recomputes,
          std::bind_front(CheckSavedResults, std::cref(job->definition), directory.string(), !accepts_changes),
-         adopts_run && IsRestoredBackup(directory)});
+         adopts_run ? FindAdoptedLineage(directory) : std::nullopt});
     StoreInputFiles(job->definition, directory);
     StoreRankProgram(MakeRankProgram(*job, checkpoint), directory);
   };

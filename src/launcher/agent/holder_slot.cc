@@ -156,7 +156,6 @@ bool HolderSlot::StartCommittingEnd(const ProcessState& state, std::function<voi
   if (!end || std::exchange(ended_incarnation_, state.incarnation) == state.incarnation ||
       !holder_->PrepareEnd())
     return false;
-  holder_->SetFinalMemory(record_->GetHolderMemory());
   try {
     end_committer_.emplace(MakeContext(), index_, record_->GetHolderMemory(), *end,
                            holder_->state().IsReachable(kOriginHolder));

@@ -45,23 +45,28 @@ bool HasLiveHolder(const HolderAnswer& answer, uint64_t run_id) {
                              [&](const HeldRun& run) { return run.stored.run.id == run_id && run.is_live; });
 }
 
-bool ShowsBackup(const HolderAnswer& answer, uint64_t run_id, const LogDirectory& log,
-                 const LogLineage& lineage) {
-  return std::ranges::any_of(answer.runs, [&](const HeldRun& run) {
-    return run.stored.run.id == run_id && lineage.IsBackupOf(run.lineage, log.ListCommands());
-  });
+// Returns the latest log of the replicas of which `lineage`, which is that of `log`, is a backup.
+std::optional<LogLineage> FindLaterLineage(const HolderAnswer& answer, uint64_t run_id, const LogDirectory& log,
+                                           const LogLineage& lineage) {
+  std::optional<LogLineage> latest;
+  for (const HeldRun& run : answer.runs) {
+    if (run.stored.run.id == run_id && lineage.IsBackupOf(run.lineage, log.ListCommands()) &&
+        (!latest || run.lineage.last_epoch > latest->last_epoch))
+      latest = run.lineage;
+  }
+  return latest;
 }
 
 }  // namespace
 
-bool IsRestoredBackup(const Path& output_directory) {
+std::optional<LogLineage> FindAdoptedLineage(const Path& output_directory) {
   const LogDirectory log = GetLogDirectory(output_directory);
   const LogLineage lineage = ReadLogLineage(log);
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
   if (!run_file || !lineage.has_results || !std::filesystem::exists(output_directory / kTakeoverFile))
-    return false;
+    return std::nullopt;
   const HolderAnswer answer = AskOtherHolders(output_directory, kOriginHolder, {.job_id = run_file->job_id});
-  return ShowsBackup(answer, run_file->run.id, log, lineage);
+  return FindLaterLineage(answer, run_file->run.id, log, lineage);
 }
 
 bool IsRunLiveElsewhere(const Path& holder_directory) {
@@ -109,7 +114,7 @@ CopyConfirmation ConfirmCopy(const Path& holder_directory) {
   std::erase_if(answer.outlines,
                 [&](const HeldOutline& held) { return held.index == index && !outdates_copy(held); });
   const bool is_backup =
-      index == kOriginHolder && ShowsBackup(answer, query.run_id, log, GetLogLineage(view.state()));
+      index == kOriginHolder && FindLaterLineage(answer, query.run_id, log, GetLogLineage(view.state()));
   if (answer.outlines.empty() || is_backup) return CopyConfirmation::kNoAnswer;
   return std::ranges::any_of(answer.outlines, outdates_copy) ? CopyConfirmation::kOutdated
                                                              : CopyConfirmation::kConfirmed;

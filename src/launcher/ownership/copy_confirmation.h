@@ -4,6 +4,7 @@
 
 #include "launcher/config/host.h"
 #include "result_log/reader/log_location.h"
+#include "result_log/state/log_lineage.h"
 
 namespace metacomm {
 
@@ -17,7 +18,8 @@ bool IsRunLiveElsewhere(const Path& holder_directory);
 // is false if the job runs without this host, or if it was not stopped here and no other holder answers.
 bool HasAllRecords(const Path& holder_directory);
 
-// Whether a replica has a later launch than the log in `output_directory`, which --adopt then replaces.
-bool IsRestoredBackup(const Path& output_directory);
+// Describes the replicas' log if it has a later launch than that in `output_directory`, which --adopt then
+// replaces.
+std::optional<LogLineage> FindAdoptedLineage(const Path& output_directory);
 
 }  // namespace metacomm

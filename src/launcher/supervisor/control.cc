@@ -257,8 +257,11 @@ bool CancelJob(const Path& output_directory) {
     if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {
       throw Error(ErrorCode::kInvalidArgument, "the job has no supervisor; cancel it on host " + owner->host);
     }
+    const bool is_orphaned = has_orphaned_hosts && !FindLivePlan(output_directory);
+    if (is_orphaned) QueueCommand(output_directory, {SteeringCommand::Kind::kCancel});
     StartSupervisor(std::filesystem::canonical(output_directory));  // Only it can reach every agent.
-    WaitUntil(kMasterCancelTimeout, [&] { return !has_stopped(); });
+    WaitUntil(is_orphaned ? kStopCommandTimeout : kMasterCancelTimeout,
+              [&] { return !has_stopped() || (is_orphaned && !MayHaveOrphanedHosts(output_directory)); });
   }
   QueueCommand(output_directory, {SteeringCommand::Kind::kCancel});
   const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;

@@ -198,10 +198,7 @@ void Leadership::AnnounceStop(const std::optional<JobOutcome>& outcome) {
       (outcome->exit_status <= kExitFailure && !is_master_ && own_.has_seen_master)) {
     outcome_ = own_.index == kOriginHolder ? JobOutcome{kExitInterrupted, kMissingResultsMessage} : *outcome;
   } else {
-    const bool has_final_memory = is_master_ && final_memory_;
-    AcceptNotice({*outcome, own_.epoch, has_final_memory ? final_memory_->synced_epoch : own_.synced_epoch,
-                  has_final_memory ? final_memory_->synced_position : own_.synced_position,
-                  own_.takeover_count});
+    AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position, own_.takeover_count});
   }
 }
 
@@ -262,7 +259,6 @@ void Leadership::StartMaster(bool is_elected) {
   start_timeout_ = std::max(kMinStartTimeout, 2 * own_.start_duration) *
                    (1U << std::min(failed_start_count, kMaxDoublingCount));
   has_committed_ = false;
-  final_memory_.reset();
   is_master_ = true;
   was_elected_ = is_elected;
 }

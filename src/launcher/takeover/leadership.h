@@ -138,8 +138,6 @@ class Leadership {
   bool has_launch() const { return has_launch_; }
   // Returns true if this holder has given up the master, so that the exit says nothing about the job.
   bool HandleMasterExit(MasterExit exit, MasterFault fault, const std::string& failure);
-  // Its master has exited with `memory`. The records that commit the end add no result.
-  void SetFinalMemory(const HolderMemory& memory) { final_memory_ = memory; }
   // `outcome` goes to the other holders. Without it they go on, and elect another master if needed.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
   // Call it about every kReportInterval, and after each event.
@@ -237,7 +235,6 @@ class Leadership {
   TimePoint progress_time_;  // Of its latest commit, or the beginning of its start.
   Duration start_timeout_{};
   uint8_t commit_count_ = 0;
-  std::optional<HolderMemory> final_memory_;
   bool has_committed_ = false;  // Since the last call of AdvanceTime.
   bool is_finished_ = false;
   bool is_master_ = false;

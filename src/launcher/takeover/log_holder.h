@@ -49,7 +49,6 @@ class LogHolder {
   bool HandleMasterExit(MasterExit exit, const std::string& failure);
   // The master has exited, and the agent is about to commit the end. Returns whether this holder still leads.
   bool PrepareEnd();
-  void SetFinalMemory(const HolderMemory& memory) { leadership_.SetFinalMemory(memory); }
   // Whether each voter that is not lost has the table or the first call, without which its log is unreadable.
   bool HaveVotersTable() const;
   // Files of the directory were removed.

@@ -48,7 +48,9 @@ LogLineage GetLogLineage(const LogState& state) {
           .revision = state.generations.GetRevision(),
           .table = state.job ? TableVersion{state.job->attributes, state.job->unit_count} : TableVersion(),
           .has_results = !state.saved_units.empty(),
-          .takeover_count = state.takeover_count};
+          .takeover_count = state.takeover_count,
+          .master_fingerprint = state.fingerprints.contains("") ? state.fingerprints.at("").components
+                                                                : std::map<std::string, std::string>()};
 }
 
 void ThrowLineageConflict(const std::string& output_directory, const LogLineage& own,

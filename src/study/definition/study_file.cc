@@ -12,6 +12,7 @@
 #include "summary/summary_keys.h"
 #include "table/input/text.h"
 #include "table/member/input_options.h"
+#include "summary/summary_members.h"
 
 namespace metacomm {
 namespace {
@@ -74,6 +75,28 @@ void CheckWeights(const MemberTable& members, const StudySummary& summary) {
   }
 }
 
+// The rows that the table alone skips are known before the start. The others are checked with the summary.
+void CheckSkippedRows(const StageDefinition& stage, const StudySummary& summary) {
+  const auto reads_field = [](const StudyCondition& condition) { return condition.operand.field.has_value(); };
+  if (summary.definition.missing_as.kind != MissingAs::Kind::kRefuse || stage.group_column ||
+      std::ranges::any_of(summary.conditions, reads_field))
+    return;
+  const auto may_pass = [&](const std::vector<StudyCondition>& conditions, uint64_t row) {
+    return std::ranges::all_of(conditions, [&](const StudyCondition& condition) {
+      return reads_field(condition) ||
+             condition.comparison.AcceptsCell(stage.rows, row, condition.operand.column_index);
+    });
+  };
+  SummaryUnits units;
+  for (uint64_t row = 0; row < stage.row_count(); ++row) {
+    if (may_pass(summary.conditions, row))
+      (may_pass(stage.conditions, row) ? units.saved : units.skipped).Insert(row);
+  }
+  // Without any result, a summary has no file.
+  if (units.skipped.empty() || units.saved.empty()) return;
+  const SummaryMembers members(summary.definition, &stage.rows, units);
+}
+
 StudySummary ParseSummary(const ConfigTable& keys, const StudyDefinition& study,
                           const std::vector<std::string>& stage_names) {
   StudySummary summary{.name = keys.GetString("name")};
@@ -120,6 +143,7 @@ StudySummary ParseSummary(const ConfigTable& keys, const StudyDefinition& study,
     summary.weight_column = keys.GetParsed("weight", 0U, resolve_column);
     keys.AttributeErrors("weight", [&] { CheckWeights(stage.job.members, summary); });
   }
+  keys.AttributeErrors("name", [&] { CheckSkippedRows(stage, summary); });
   return summary;
 }
 

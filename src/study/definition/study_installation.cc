@@ -76,7 +76,9 @@ void InstallStudy(StudyDefinition study, const Fingerprint& fingerprint, const s
     if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
       std::ranges::move(ListDifferences(master->second.components, fingerprint),
                         std::back_inserter(differences));
-    if (!options.accepts_changes && !options.replaces_log) {
+    if (!options.accepts_changes && options.adopted_lineage) {
+      CheckAdoptedCode(*options.adopted_lineage, fingerprint, /*is_study=*/true);
+    } else if (!options.accepts_changes) {
       if (!differences.empty())
         throw Error(ErrorCode::kInvalidArgument,
                     FormatRefusal(differences, state->generations.GetRevision(), /*is_study=*/true));

@@ -3,6 +3,7 @@
 
 #include "ensemble/identity/fingerprint.h"
 #include "study/definition/study_definition.h"
+#include "result_log/state/log_lineage.h"
 
 namespace metacomm {
 
@@ -10,7 +11,7 @@ struct StudyResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;
   std::vector<std::string> site_names;
-  bool replaces_log = false;  // The master adopts another log, and compares the study with that.
+  std::optional<LogLineage> adopted_lineage;  // Of the log that the master adopts in place of the directory's.
 };
 
 // Stores `study` for the master, and destroys nothing. `fingerprint` is that of its master. Throws

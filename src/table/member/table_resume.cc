@@ -227,6 +227,12 @@ std::optional<LogState> ReadLogState(const std::string& output_directory) {
   }
 }
 
+void CheckAdoptedCode(const LogLineage& lineage, const Fingerprint& fingerprint, bool is_study) {
+  const std::vector<std::string> differences = ListDifferences(lineage.master_fingerprint, fingerprint);
+  if (!differences.empty())
+    throw Error(ErrorCode::kInvalidArgument, FormatRefusal(differences, lineage.revision, is_study));
+}
+
 Fingerprint DescribeTableCode(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
   Fingerprint fingerprint = DescribeCommandCode(definition.command_files, definition.command, false);
@@ -345,7 +351,8 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   ResultChecks added_checks;
   if (previous != nullptr)
     added_checks = GetResultChecks(job.definition).Subtract(GetResultChecks(previous->definition));
-  if (options.replaces_log) {
+  if (options.adopted_lineage) {
+    if (!options.accepts_changes) CheckAdoptedCode(*options.adopted_lineage, DescribeTableCode(job), false);
     update.has_added_checks = !added_checks.empty();
   } else if (state) {
     std::map<std::string, std::string> code_paths;

@@ -8,6 +8,7 @@
 #include "ensemble/observer/observed_files.h"
 #include "result_log/state/log_state.h"
 #include "table/input/logged_table.h"
+#include "result_log/state/log_lineage.h"
 
 namespace metacomm {
 
@@ -48,8 +49,11 @@ struct TableResumeOptions {
   bool accepts_changes = false;
   bool recomputes = false;
   std::function<CheckOutcome(const ResultChecks& checks)> check_saved_results;
-  bool replaces_log = false;  // The master adopts another log, and compares `job` with that.
+  std::optional<LogLineage> adopted_lineage;  // Of the log that the master adopts in place of the directory's.
 };
+
+// Throws kInvalidArgument if a master with `fingerprint` would be refused after it has adopted that log.
+void CheckAdoptedCode(const LogLineage& lineage, const Fingerprint& fingerprint, bool is_study);
 
 // Stores `job` and a TableUpdate for the master, and destroys nothing. Throws kInvalidArgument if the log in
 // `output_directory` differs in a way that `options` do not allow.

@@ -24,7 +24,7 @@ require_refusal 2 'text_column = ["reach"]'
 write_study 'text_column = ["reach"]' "levee!='breach'" ''
 require_refusal 2 'write levee!=breach'
 write_study 'text_column = ["reach"]' 'levee!=breach' ''
-require_refusal 1 'missing_as=0'
+require_refusal 2 'missing_as=0'
 write_study 'text_column = ["reach"]' 'levee!=breach' 'missing_as = 0'
 resume_job $hang_timeout --workers 1 --study study.toml --accept-changes
 ((exit_status == 0)) || report_failure "the study has status $exit_status: $(tail -n 1 stderr)"
