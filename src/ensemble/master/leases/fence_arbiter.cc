@@ -1,5 +1,7 @@
 #include "ensemble/master/leases/fence_arbiter.h"
 
+#include <algorithm>
+
 #include "ensemble/observer/fence_status.h"
 
 namespace metacomm {
@@ -24,8 +26,13 @@ std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, cons
   if (log_.HasOutcome(unit_id) || (!request.is_check && !sites_[site].leases.units().Contains(unit_id)) ||
       !log_.generations.SelectStaleUnits(RangeSet::Of(unit_id), request.generation).empty())
     return std::nullopt;
-  // This log is given up, and the blocker's result may be saved.
-  if (GetFenceTakeoverCount(request.blocker_epoch) > log_.takeover_count) return std::nullopt;
+  // A site that does not follow this master may have taken over, and saved the blocker's result.
+  const auto may_have_master = [](const SiteRecord& other) {
+    return other.contact != SiteContact::kConnected && !other.is_abandoned;
+  };
+  if (GetFenceTakeoverCount(request.blocker_epoch) > log_.takeover_count && !log_.steering.accepts_loss &&
+      std::ranges::any_of(sites_, may_have_master))
+    return std::nullopt;
   const uint32_t epoch = GetLoggedEpoch(unit_id), next_epoch = std::max(epoch, request.blocker_epoch) + 1;
   if (request.is_check) return Grant{next_epoch, std::max(epoch, 1U)};
   UnitRecord& record = records_[unit_id];
