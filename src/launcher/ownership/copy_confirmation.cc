@@ -46,8 +46,8 @@ bool HasLiveHolder(const HolderAnswer& answer, uint64_t run_id) {
 }
 
 // Returns the latest log of the replicas of which `lineage`, which is that of `log`, is a backup.
-std::optional<LogLineage> FindLaterLineage(const HolderAnswer& answer, uint64_t run_id, const LogDirectory& log,
-                                           const LogLineage& lineage) {
+std::optional<LogLineage> FindLaterLineage(const HolderAnswer& answer, uint64_t run_id,
+                                           const LogDirectory& log, const LogLineage& lineage) {
   std::optional<LogLineage> latest;
   for (const HeldRun& run : answer.runs) {
     if (run.stored.run.id == run_id && lineage.IsBackupOf(run.lineage, log.ListCommands()) &&

@@ -99,7 +99,8 @@ class Supervisor {
       if (IsSshCommand(agent.connector_command)) links_[index].access = &site_accesses_[agent.site];
     }
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
-    // A launch that is cancelled already starts no process. With takeover, its master commits the cancellation.
+    // A launch that is cancelled already starts no process. With takeover, its master commits the
+    // cancellation.
     if (!std::filesystem::exists(output_directory / kTakeoverFile) &&
         std::ranges::count(GetLogDirectory(output_directory).ListCommands(), SteeringCommand::Kind::kCancel,
                            &SteeringCommand::kind) != 0)

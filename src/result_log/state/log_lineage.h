@@ -35,7 +35,8 @@ struct LogLineage {
   bool has_results = false;
   uint64_t takeover_count = 0;  // A log with a higher one replaces this one, and may lack its saved records.
   std::map<std::string, std::string> master_fingerprint;  // The components of the origin's master.
-  METACOMM_FIELDS(last_epoch, launch_epoch, acceptance_id, revision, table, has_results, takeover_count, master_fingerprint)
+  METACOMM_FIELDS(last_epoch, launch_epoch, acceptance_id, revision, table, has_results, takeover_count,
+                  master_fingerprint)
 
   // Whether this log of an output directory has results, and `other` has a launch that was not made there.
   // `queue` has the directory's queued commands.

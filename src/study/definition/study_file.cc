@@ -10,9 +10,9 @@
 #include "study/definition/stage_identity.h"
 #include "study/definition/stage_parser.h"
 #include "summary/summary_keys.h"
+#include "summary/summary_members.h"
 #include "table/input/text.h"
 #include "table/member/input_options.h"
-#include "summary/summary_members.h"
 
 namespace metacomm {
 namespace {
@@ -77,7 +77,9 @@ void CheckWeights(const MemberTable& members, const StudySummary& summary) {
 
 // The rows that the table alone skips are known before the start. The others are checked with the summary.
 void CheckSkippedRows(const StageDefinition& stage, const StudySummary& summary) {
-  const auto reads_field = [](const StudyCondition& condition) { return condition.operand.field.has_value(); };
+  const auto reads_field = [](const StudyCondition& condition) {
+    return condition.operand.field.has_value();
+  };
   if (summary.definition.missing_as.kind != MissingAs::Kind::kRefuse || stage.group_column ||
       std::ranges::any_of(summary.conditions, reads_field))
     return;

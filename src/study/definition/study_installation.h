@@ -2,8 +2,8 @@
 #pragma once
 
 #include "ensemble/identity/fingerprint.h"
-#include "study/definition/study_definition.h"
 #include "result_log/state/log_lineage.h"
+#include "study/definition/study_definition.h"
 
 namespace metacomm {
 
@@ -11,7 +11,8 @@ struct StudyResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;
   std::vector<std::string> site_names;
-  std::optional<LogLineage> adopted_lineage;  // Of the log that the master adopts in place of the directory's.
+  std::optional<LogLineage>
+      adopted_lineage;  // Of the log that the master adopts in place of the directory's.
 };
 
 // Stores `study` for the master, and destroys nothing. `fingerprint` is that of its master. Throws

@@ -6,9 +6,9 @@
 #include "base/range_set.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
+#include "result_log/state/log_lineage.h"
 #include "result_log/state/log_state.h"
 #include "table/input/logged_table.h"
-#include "result_log/state/log_lineage.h"
 
 namespace metacomm {
 
@@ -49,7 +49,8 @@ struct TableResumeOptions {
   bool accepts_changes = false;
   bool recomputes = false;
   std::function<CheckOutcome(const ResultChecks& checks)> check_saved_results;
-  std::optional<LogLineage> adopted_lineage;  // Of the log that the master adopts in place of the directory's.
+  std::optional<LogLineage>
+      adopted_lineage;  // Of the log that the master adopts in place of the directory's.
 };
 
 // Throws kInvalidArgument if a master with `fingerprint` would be refused after it has adopted that log.

@@ -7,7 +7,6 @@
 # Cause: FenceArbiter::GrantEpoch (src/ensemble/master/leases/fence_arbiter.cc) never grants an epoch against a token of a higher
 # takeover count, and `recover` does not raise the count of the log that it continues.
 # CONTROL=1 leaves out the members' files.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 reissue_timeout=6s
