@@ -91,13 +91,14 @@ def test_random_models_continue_to_the_undisturbed_result(workspace, node_count)
         configuration = write_host_configuration(workspace, hosts, checkpoint_interval="10ms", max_attempts=1)
     else:
         configuration = write_configuration(workspace, worker_count=8, checkpoint_interval="10ms")
-    job = run_table(
+    job = start_table(
         workspace,
         "x\n" + "".join(f"{seed}\n" for seed in range(member_count)),
         *["sh", "models/{x}.sh"],
         options=options,
         configuration=configuration,
     )
+    job.wait_for_exit(timeout=600)  # It only ends a hang. Each write on two nodes starts several processes.
     rows = job.export_rows("--provenance")
     assert [row["stdout"].split() for row in rows] == [text.split() for text in expected_texts]
     assert any(row["restart_count"] == "1" for row in rows)

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/system/process_status.h"
+#include "ensemble/observer/tracer_process.h"
 
 namespace metacomm {
 namespace {
