@@ -4,10 +4,11 @@
 
 #include <algorithm>
 
+#include "ensemble/master/generations/stage_file_index.h"
 #include "store/stored_field.h"
 #include "study/worker/array_file_conversion.h"
 #include "table/input/number_text.h"
-#include "table/member/table_resume.h"
+#include "table/member/staging/named_files.h"
 #include "table/output/file_set.h"
 #include "table/output/typed_array.h"
 
@@ -47,6 +48,25 @@ ScalarFormat GetElementFormat(const Field& field) {
 std::string GetOutputName(const std::string& path) {
   return path == OutputDeclaration::kStandardOutputFile ? std::string(kStandardOutputField)
                                                         : fs::path(path).filename().string();
+}
+
+bool IsAtOrBelow(std::string_view path, std::string_view directory) {
+  if (directory.ends_with('/')) directory.remove_suffix(1);
+  return path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+// Whether the attempt has looked for its data in that directory. An interpreter lists its search path too,
+// where only the code that it loads counts.
+bool IsDataListing(const ObservedFile& listing, const std::vector<ObservedFile>& files) {
+  using Kind = ObservedFile::Kind;
+  if (listing.kind != Kind::kListing || !listing.path.starts_with('/') || listing.IsFullDigest()) return false;
+  bool has_data = listing.digest == 0;
+  for (const ObservedFile& file : files) {
+    if (!file.is_input() || !IsAtOrBelow(file.path, listing.path)) continue;
+    if (file.kind == Kind::kModule) return false;
+    has_data |= file.kind == Kind::kData && file.path != listing.path;
+  }
+  return has_data;
 }
 
 std::vector<BlobReference> ListUpstreamBlobs(const StageInput& input) {
@@ -208,17 +228,41 @@ LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& 
   return member;
 }
 
-void StageRunner::AddStageUses(uint32_t stage_index, std::vector<ObservedFile>& files) const {
-  std::set<std::string> command_paths;
-  for (const InputFile& file : runner_.command_files().staged)
-    command_paths.insert(DescribeStagedFile(file, false).path);
-  for (size_t index = files.size(); index-- > 0;) {
-    const ObservedFile& file = files[index];
-    // A file that a cell names is in the input hash of its own row.
-    const bool is_cell_file = file.kind == ObservedFile::Kind::kStaged &&
-                              file.path.starts_with(kStagedFilePrefix) && !command_paths.contains(file.path);
-    if (file.IsStageInput() && !is_cell_file) files.push_back(file.MakeStageUse(stage_index));
+// These are the words of ComputeCellFileChecksums.
+std::vector<std::string> StageRunner::ListRowPaths(const StageInput& input) const {
+  const LinkedMemberInput member = DeserializeMemberInput(input.member_input);
+  std::vector<std::string_view> cells;
+  SplitPackedRow(AsText(member.packed_row), cells);
+  cells.resize(columns_.names().size());
+  std::vector<std::string> words, paths;
+  for (const TextTemplate& argument : std::span(templates_).first(runner_.definition().command.size())) {
+    if (argument.has_placeholders()) words.push_back(argument.Render(input.unit_index, cells));
   }
+  for (size_t index = 0; index < input.values.size(); ++index) {
+    if (description_.references[index].reference.field) continue;
+    for (const UpstreamValue& value : input.values[index]) words.push_back(value.text);
+  }
+  for (const std::string& word : words) {
+    for (const std::string& candidate : ListPathCandidates(word)) {
+      if (const fs::path path = fs::path(candidate).lexically_normal(); IsBelow(path))
+        paths.push_back(working_directory_ / path);
+    }
+  }
+  return paths;
+}
+
+void StageRunner::AddStageUses(const StageInput& input, std::vector<ObservedFile>& files) const {
+  const bool has_data_file = std::ranges::count(files, ObservedFile::Kind::kData, &ObservedFile::kind) > 0;
+  const std::vector<std::string> row_paths = has_data_file ? ListRowPaths(input) : std::vector<std::string>();
+  std::vector<ObservedFile> uses;
+  for (const ObservedFile& file : files) {
+    if (!file.IsStageInput() && !IsDataListing(file, files)) continue;
+    const auto has_file = [&](const std::string& path) { return IsAtOrBelow(file.path, path); };
+    uses.push_back(file.MakeStageUse(input.stage_index));
+    if (file.kind == ObservedFile::Kind::kData && std::ranges::any_of(row_paths, has_file))
+      uses.back().stamp = StageFileIndex::kRowUseStamp;
+  }
+  std::ranges::move(uses, std::back_inserter(files));
 }
 
 ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& input, BlobReader& blobs,
@@ -252,7 +296,7 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
   if (outcome.result_type) outcome.result_type = AnnotateKeptFiles(outcome.result_type);
   if (outcome.observation) {
     for (ObservedFile& file : outcome.observation->files) file.path = QualifyStagedName(name(), file.path);
-    AddStageUses(input.stage_index, outcome.observation->files);
+    AddStageUses(input, outcome.observation->files);
   }
   return outcome;
 }

@@ -45,7 +45,9 @@ class StageRunner {
   void AddUpstreamFiles(const LinkedMemberInput& member, const std::vector<UpstreamCopies>& copies,
                         BlobReader& blobs, ScratchDirectory& scratch) const;
 
-  void AddStageUses(uint32_t stage_index, std::vector<ObservedFile>& files) const;
+  void AddStageUses(const StageInput& input, std::vector<ObservedFile>& files) const;
+  // Returns the absolute paths of the files and directories that the cells of the command may name.
+  std::vector<std::string> ListRowPaths(const StageInput& input) const;
 
   // Returns the digits of a scalar for the column's fields of fixed width, as a table run has those of a
   // cell.
@@ -55,6 +57,7 @@ class StageRunner {
   MemberRunner& runner_;
   const NameIndex columns_;
   std::vector<TextTemplate> templates_;  // All that may have a reference, other than lists of arguments.
+  const std::filesystem::path working_directory_ = std::filesystem::current_path();
 };
 
 }  // namespace metacomm
