@@ -18,6 +18,7 @@
 #include "launcher/takeover/holder_query.h"
 #include "result_log/reader/log_view.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/state/completeness.h"
 #include "store/store_location.h"
 #include "wire/directory_layout.h"
 
@@ -103,8 +104,14 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const C
 std::optional<Path> AskGatewaysForOriginal(const Path& output_directory, const Config& stored,
                                            const Config& config) {
   const std::string location = config.settings.GetOriginLocation();
-  if (ReadJobDescription(output_directory / kJobDirectory).GetOriginLocation() == location)
-    return std::nullopt;
+  const JobDescription job = ReadJobDescription(output_directory / kJobDirectory);
+  if (job.GetOriginLocation() == location) return std::nullopt;
+  // If it was moved to another file system instead, it loses nothing: the sites have no work of it.
+  if (!IsLaunchedDirectory(output_directory, job) && !HasLauncher(config, LauncherKind::kManual) &&
+      (HasLauncher(config, LauncherKind::kSsh) || HasLauncher(config, LauncherKind::kBatch))) {
+    const LogState state = ReadStoreState(output_directory);
+    if (state.job && AssessCompleteness(state).missing_units.empty()) return job.GetOriginLocation();
+  }
   const uint64_t job_id = stored.settings.job_id;
   const HolderQuery query{.job_id = job_id,
                           .run_id = ReadRunFile(output_directory).value_or(RunFile{job_id, {job_id}}).run.id};

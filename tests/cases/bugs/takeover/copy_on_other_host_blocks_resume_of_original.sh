@@ -4,7 +4,6 @@
 # Expected: the original's run has status 0.
 # Cause: ContinueJob takes the copy for the moved original, so both use the same gateways' directories.
 # CONTROL=1 keeps the copy on the original's host.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 { echo row; seq 0 9; } > rows.csv
