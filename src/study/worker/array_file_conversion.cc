@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "datatype/scalar.h"
+#include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
 
 namespace metacomm {
@@ -22,9 +24,9 @@ bool IsSelfDescribing(const OutputDeclaration& declaration, std::string_view con
          IsTiffFile(contents) || IsEsriAsciiGrid(contents) || IsModflowFile(contents);
 }
 
-void AppendConvertedElements(std::string_view data, ScalarFormat format, ScalarFormat reader_format,
-                             uint8_t reader_pointer_size, Bytes& output) {
-  const size_t stride = GetElementStride(format, 8);
+void AppendConvertedElements(std::string_view data, ScalarFormat format, uint8_t pointer_size,
+                             ScalarFormat reader_format, uint8_t reader_pointer_size, Bytes& output) {
+  const size_t stride = GetElementStride(format, pointer_size);
   const size_t reader_stride = GetElementStride(reader_format, reader_pointer_size);
   if (data.size() % stride != 0)
     throw Error(ErrorCode::kConversion,
@@ -42,13 +44,21 @@ void AppendConvertedElements(std::string_view data, ScalarFormat format, ScalarF
 }  // namespace
 
 std::optional<Bytes> ConvertArrayFile(const OutputDeclaration& declaration, ScalarFormat format,
-                                      std::string_view contents, const std::function<Abi()>& get_reader_abi) {
+                                      uint8_t pointer_size, std::string_view contents,
+                                      const std::function<Abi()>& get_reader_abi) {
   if (IsSelfDescribing(declaration, contents) ||
       (format.size == 1 && declaration.format != ArrayFormat::kFortran))
     return std::nullopt;
   const Abi abi = get_reader_abi();
   const ScalarFormat reader_format = GetScalarFormat(declaration.c_type, abi);
-  if (format.size > 1 && reader_format == format) return std::nullopt;
+  if (format.size > 1 && reader_format == format &&
+      GetElementStride(format, pointer_size) == GetElementStride(format, abi.pointer_size))
+    return std::nullopt;
+  if (const std::string extension = ToLowerCase(std::filesystem::path(declaration.file).extension().string());
+      !declaration.format && (extension == ".flt" || extension == ".bil")) {
+    throw Error(ErrorCode::kConversion,
+                "a .hdr file may describe its bytes; remove type= if one does, and otherwise add format=raw");
+  }
   // The markers have the byte order of the values, which a single byte does not show.
   if (format.size == 1 && !SplitFortranRecords(contents, abi.byte_order).empty()) return std::nullopt;
   const ByteOrder other_order = abi.byte_order == ByteOrder::kBig ? ByteOrder::kLittle : ByteOrder::kBig;
@@ -65,11 +75,12 @@ std::optional<Bytes> ConvertArrayFile(const OutputDeclaration& declaration, Scal
         "is, declare it with output_file too, and name that field");
   }
   Bytes output;
-  if (records.empty()) AppendConvertedElements(contents, format, reader_format, abi.pointer_size, output);
+  if (records.empty())
+    AppendConvertedElements(contents, format, pointer_size, reader_format, abi.pointer_size, output);
   for (const std::string_view record : records) {
     const auto marker_size = static_cast<uint8_t>(records[0].data() - contents.data());
     Bytes elements;
-    AppendConvertedElements(record, format, reader_format, abi.pointer_size, elements);
+    AppendConvertedElements(record, format, pointer_size, reader_format, abi.pointer_size, elements);
     std::array<uint8_t, sizeof(uint64_t)> size{};
     StoreBigEndian(size.data(), uint64_t{elements.size()});
     Bytes marker(size.end() - marker_size, size.end());

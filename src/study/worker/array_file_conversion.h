@@ -7,10 +7,12 @@
 
 namespace metacomm {
 
-// `contents` is the file from which `declaration` has read numbers of `format`. Returns it with the numbers
-// and record markers of the reader's ABI, or nullopt if it needs no change, as when it describes itself.
-// Throws kConversion if a value does not fit, or if the file has bytes whose type is not declared.
+// `contents` is the file from which `declaration` has read numbers of `format`, which a program with
+// `pointer_size` has written. Returns it with the numbers and record markers of the reader's ABI, or nullopt
+// if it needs no change, as when it describes itself. Throws kConversion if a value does not fit, or if the
+// file has bytes whose type is not declared.
 std::optional<Bytes> ConvertArrayFile(const OutputDeclaration& declaration, ScalarFormat format,
-                                      std::string_view contents, const std::function<Abi()>& get_reader_abi);
+                                      uint8_t pointer_size, std::string_view contents,
+                                      const std::function<Abi()>& get_reader_abi);
 
 }  // namespace metacomm

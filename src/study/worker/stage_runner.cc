@@ -19,10 +19,21 @@ namespace fs = std::filesystem;
 
 // Of the kept file of an array: the members of the ScalarFormat of its numbers, each added to 'A'.
 constexpr const char* kElementFormatAttribute = "element_format";
+// Present if those are x87 values that a 32-bit program has padded.
+constexpr const char* kNarrowPaddingAttribute = "narrow_padding";
 constexpr std::string_view kUpstreamDirectory = ".inputs";
 
+// A command of an unknown ABI has written only files that describe themselves.
+bool HasNarrowPointers(const MemberRunner& runner) {
+  try {
+    return runner.FindCommandAbi().pointer_size == 4;
+  } catch (const InvalidOutput&) {
+    return false;
+  }
+}
+
 // A reader may get the file without the array, which may be deleted by then.
-TypePtr AnnotateKeptFiles(const TypePtr& type) {
+TypePtr AnnotateKeptFiles(const TypePtr& type, const MemberRunner& runner) {
   std::vector<Field> fields = type->fields();
   bool has_kept_file = false;
   for (Field& field : fields) {
@@ -34,6 +45,8 @@ TypePtr AnnotateKeptFiles(const TypePtr& type) {
     field.attributes[kElementFormatAttribute] = {
         static_cast<char>('A' + static_cast<int>(format.encoding)), static_cast<char>('A' + format.size),
         static_cast<char>('A' + static_cast<int>(format.byte_order))};
+    if (format.encoding == Encoding::kX87 && HasNarrowPointers(runner))
+      field.attributes[kNarrowPaddingAttribute] = "yes";
     has_kept_file = true;
   }
   return has_kept_file ? Type::MakeRecord(std::move(fields)) : type;
@@ -43,6 +56,23 @@ ScalarFormat GetElementFormat(const Field& field) {
   const std::string& text = field.attributes.at(kElementFormatAttribute);
   return {static_cast<Encoding>(text.at(0) - 'A'), static_cast<uint8_t>(text.at(1) - 'A'),
           static_cast<ByteOrder>(text.at(2) - 'A')};
+}
+
+FieldValue ReadUpstreamField(const std::string& name, const Type& type, const SharedBytes& packed,
+                             BlobReader& blobs) {
+  const Field& field = type.fields().at(0);
+  try {
+    return ReadField(type, packed, field.name, blobs);
+  } catch (const BlobUnavailable& error) {
+    const bool may_be_deleted =
+        error.code() == ErrorCode::kNotFound && GetStorePolicy(field) == StorePolicy::kTemporary;
+    throw BlobUnavailable(
+        error.code(), error.reference,
+        fmt::format("cannot read {{{}}}: {}{}", name, error.what(),
+                    may_be_deleted ? ". It has store=temporary, so it is deleted once its readers "
+                                     "are saved; store=site keeps it"
+                                   : ""));
+  }
 }
 
 std::string GetOutputName(const std::string& path) {
@@ -59,7 +89,8 @@ bool IsAtOrBelow(std::string_view path, std::string_view directory) {
 // where only the code that it loads counts.
 bool IsDataListing(const ObservedFile& listing, const std::vector<ObservedFile>& files) {
   using Kind = ObservedFile::Kind;
-  if (listing.kind != Kind::kListing || !listing.path.starts_with('/') || listing.IsFullDigest()) return false;
+  if (listing.kind != Kind::kListing || !listing.path.starts_with('/') || listing.IsFullDigest())
+    return false;
   bool has_data = listing.digest == 0;
   for (const ObservedFile& file : files) {
     if (!file.is_input() || !IsAtOrBelow(file.path, listing.path)) continue;
@@ -100,7 +131,7 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
                                                           const UpstreamValue& value,
                                                           BlobReader& blobs) const {
   const TypePtr type = ParseType(value.type_description);
-  const FieldValue stored = ReadField(*type, value.packed_record, type->fields().at(0).name, blobs);
+  const FieldValue stored = ReadUpstreamField(reference.reference.name, *type, value.packed_record, blobs);
   const Field& field = stored.type->fields().at(0);
   const fs::path path = value.text;
   UpstreamFiles upstream{GetOutputName(value.text)};
@@ -124,7 +155,8 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
   try {
     if (std::optional<Bytes> converted =
             ConvertArrayFile(ParseOutputDeclarations({*reference.array_output})[0], GetElementFormat(field),
-                             AsText(contents), [&] { return runner_.FindCommandAbi(); }))
+                             field.attributes.contains(kNarrowPaddingAttribute) ? 4 : 8, AsText(contents),
+                             [&] { return runner_.FindCommandAbi(); }))
       contents = std::move(*converted);
   } catch (const InvalidOutput& problem) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -293,7 +325,7 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
       return {ExecutionOutcome::Kind::kHostFault, error.what()};
     return {ExecutionOutcome::Kind::kFailure, error.what()};
   }
-  if (outcome.result_type) outcome.result_type = AnnotateKeptFiles(outcome.result_type);
+  if (outcome.result_type) outcome.result_type = AnnotateKeptFiles(outcome.result_type, runner_);
   if (outcome.observation) {
     for (ObservedFile& file : outcome.observation->files) file.path = QualifyStagedName(name(), file.path);
     AddStageUses(input, outcome.observation->files);
