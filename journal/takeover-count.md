@@ -15,7 +15,8 @@ given-up site could displace the valid master, complete its job, and overwrite i
 | Let the first site end only with the second one's consent | Rejected: a job must end while its following site is down. |
 | Send the count with each claim, and compare it first | Chosen. It is in the holders' reports and notices, the gateways' location of the master, the end of a launch, a supervisor's directive, and a summary's checksum. |
 
-Fence epochs do have ranges: only a master grants one, and it can refuse to go above its own range. The format of a token stays.
+Fence epochs do have ranges: only a master grants one, and it goes above its own range only if every site follows it, or after `recover`.
+The format of a token stays.
 
 A starting master is not judged by its count, because it adopts the latest log before it serves.
 
