@@ -88,7 +88,7 @@ class RandomStudy:
         self.stages.append(stage)
         if chance() < 0.4:
             summary = {"name": f"{name}_depth", "field": f"{name}.depth", "exceedance": [50], "largest": [2]}
-            summary |= {"missing_as": 0} if chance() < 0.5 else {}
+            summary["missing_as"] = 0 if chance() < 0.5 else "omit"
             summary |= {"maximum_by": "year"} if chance() < 0.5 and not has_own_table else {}
             summary |= {"where": [f"{name}.score<8"]} if chance() < 0.3 else {}
             self.summaries.append(summary)

@@ -26,6 +26,7 @@ STUDY = """
     name = "total"
     field = "select.value"
     statistics = ["sum"]
+    missing_as = "omit"
     """
 
 
