@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from checkpoint_support import read_checkpoints, wait_for_checkpoint, write_configuration
-from harness import disable_observer
+from harness import DEFAULT_TIMEOUT, disable_observer
 from resource_support import write_host_configuration
 from table_support import list_column, run_table, start_table
 
@@ -98,7 +98,8 @@ def test_random_models_continue_to_the_undisturbed_result(workspace, node_count)
         options=options,
         configuration=configuration,
     )
-    job.wait_for_exit(timeout=600)  # It only ends a hang. Each write on two nodes starts several processes.
+    # Each write on two nodes starts several processes.
+    job.wait_for_exit(timeout=DEFAULT_TIMEOUT * (5 if node_count > 1 else 1))
     rows = job.export_rows("--provenance")
     assert [row["stdout"].split() for row in rows] == [text.split() for text in expected_texts]
     assert any(row["restart_count"] == "1" for row in rows)
