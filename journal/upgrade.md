@@ -43,5 +43,6 @@ by their comments and names, so it misses a branch that names no release.
 | `FindHashAbi` | Infers the ABI from the stored input type; a new run uses the same loop |
 | `DisputeInterruptedChecks` | Results that 0.3.0 saved during a check |
 | `keeps_input_links`, `counts_empty_footer_lines`, `ReadTable`, `ResolveLinks`, `replaced_row_checksum` | A table run keeps the rows, inputs and parsing rules with which it began. Converting them would mix two rules in one run's results. |
+| `finality_planner.cc`, `MemberTracker::HasCurrentInputs` | A study of 0.5.0 logged no final results, and hashed the fields of resources. These two were added against the rule of that list, since its saved rows would otherwise be repeated. They belong in `src/upgrade/`. |
 
 No path was found to be dead.
