@@ -20,6 +20,6 @@ metacomm cancel out > /dev/null 2>&1
 wait_for_job
 release_barrier
 resume_job $hang_timeout "${command[@]}"
-waive_impossible_check "${command[@]}"
+is_control || waive_impossible_check "${command[@]}"
 ((exit_status == 0)) && report_pass "all members are saved"
 report_failure "exit status $exit_status, and $(count_saved_rows out) of 60 members are saved"

@@ -13,9 +13,9 @@ echo $((10 * $1)) >&3; printf $((10 * $1))'
 echo 'command_prefix = ["env", "BASIN=upper"]' >> sites.toml
 command=(-- sh model.sh '{x}' "$PWD/peaks" "/proc/$$/cwd/counts" "$(is_control && echo 0 || echo 2-9)")
 run_two_site_job "${command[@]}"
-# A check succeeds only if the other site computes a member's last run.
-waive_impossible_check --config sites.toml --table table.csv "${command[@]}"
-require_success "the run"
 empty_count=$(find peaks -empty | wc -l)
+# A check succeeds only if the other site computes a member's last run.
+is_control || waive_impossible_check --config sites.toml --table table.csv "${command[@]}"
+require_success "the run"
 ((empty_count == 0)) && report_pass "all $(count_saved_rows out) saved members have complete files"
 report_failure "exit status 0; $empty_count of $(count_saved_rows out) saved members have an empty file: $(tail -n 1 stderr)"
