@@ -37,7 +37,15 @@ def write_inputs(workspace):
     workspace.write_file("mock_ssh", '#!/bin/sh\nfor command; do :; done\nexec sh -c "$command"\n', 0o755)
 
 
-def write_configuration(workspace, launcher, worker_count=2):
+def get_variable_settings(release, interface):
+    """A table's script names STORED_RUN_DIRECTORY, which differs in each test.
+
+    A resume refuses such a change if the run has the digests of its variables, as it does since 0.3.0.
+    """
+    return {"live_variables": ["STORED_RUN_DIRECTORY"]} if interface == "table" and release >= "0.3.0" else {}
+
+
+def write_configuration(workspace, launcher, worker_count=2, **job_settings):
     """The master's site has two replicas and no workers. With "ssh", its hosts keep their data in remote/."""
     sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": worker_count}]
     if launcher == "ssh":
