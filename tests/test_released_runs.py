@@ -25,7 +25,9 @@ def extract_run(workspace, compile_program, release, interface, launcher):
         with tarfile.open(scenarios.get_archive_path(release, interface, launcher, state)) as archive:
             archive.extractall(workspace.directory)
         scenarios.write_inputs(workspace)
-        scenarios.write_configuration(workspace, launcher)
+        scenarios.write_configuration(
+            workspace, launcher, **scenarios.get_variable_settings(release, interface)
+        )
         with tarfile.open(scenarios.get_archive_path(release, interface, launcher, "finished")) as archive:
             archive.extract("exported.csv", workspace.directory / "finished")
         workspace.write_file("starts", "")
@@ -73,7 +75,8 @@ def test_interrupted_run_resumes_with_its_spooled_results(
     job, rows = extract_run("interrupted")
     assert job.get_status()["saved_count"] == scenarios.SAVED_COUNT
     assert job.export_rows() == rows
-    scenarios.write_configuration(workspace, launcher, worker_count=0)
+    settings = scenarios.get_variable_settings(release, interface)
+    scenarios.write_configuration(workspace, launcher, worker_count=0, **settings)
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
     check_complete_results(job, release)
 

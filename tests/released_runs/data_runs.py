@@ -46,9 +46,9 @@ def get_archive_path(release):
     return Path(__file__).parent / release / "data_interrupted.tar.xz"
 
 
-def write_inputs(workspace):
+def write_inputs(workspace, release):
     workspace.environment["STORED_RUN_DIRECTORY"] = str(workspace.directory)
-    scenarios.write_local_configuration(workspace)
+    scenarios.write_local_configuration(workspace, **scenarios.get_variable_settings(release, "table"))
     (workspace.directory / "model").mkdir()
     workspace.write_file("model/data.txt", "3\n")
     workspace.write_file("model/member.sh", MEMBER_SCRIPT, 0o755)
@@ -64,7 +64,7 @@ def make_run_arguments(interface, *options):
 
 
 def write_archive(workspace, release):
-    write_inputs(workspace)
+    write_inputs(workspace, release)
     workspace.write_file("hold-2", "")
     environment = python_runs.extract_wheel(workspace)
     commands = {name: ["metacomm", *make_run_arguments(name)] for name in COMMANDS}
@@ -82,7 +82,7 @@ def extract_archive(workspace, release):
     with tarfile.open(get_archive_path(release)) as archive:
         archive.extractall(workspace.directory)
     workspace.environment["LD_LIBRARY_PATH"] = str(workspace.prefix / "lib")
-    write_inputs(workspace)
+    write_inputs(workspace, release)
 
 
 if __name__ == "__main__":

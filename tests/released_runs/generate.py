@@ -34,7 +34,8 @@ def write_archive(workspace, release, interface, launcher, state):
     """The archive has the job's directories, its program, and the release's export, exported.csv."""
     scenarios.write_inputs(workspace)
     workspace.compile_program("programs/scheduling_probe.c")
-    configuration = scenarios.write_configuration(workspace, launcher, scenarios.UNIT_COUNT)
+    settings = scenarios.get_variable_settings(release, interface)
+    configuration = scenarios.write_configuration(workspace, launcher, scenarios.UNIT_COUNT, **settings)
     if launcher == "ssh":
         workspace.run_metacomm("init", "--config", configuration, "--job", "job")
     if state == "interrupted":

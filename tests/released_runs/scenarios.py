@@ -53,15 +53,12 @@ def write_configuration(workspace, launcher, worker_count=2, **job_settings):
         settings |= {"hosts": ["n1", "n2"], "directory": "remote"}
         sites = assign_ports([sites[0] | settings, sites[1]])
     links = [{"sites": ["home", "away"], "emulate": {"delay": "1ms"}}]
-    return workspace.write_configuration(
-        sites, links, log_replicas=2, live_variables=["STORED_RUN_DIRECTORY"]
-    )
+    return workspace.write_configuration(sites, links, log_replicas=2, **job_settings)
 
 
-def write_local_configuration(workspace):
-    """The site of `--workers 1`. Each test has another directory, which the members find in a variable."""
-    sites = [{"name": "local", "workers": 1}]
-    return workspace.write_configuration(sites, name="local.toml", live_variables=["STORED_RUN_DIRECTORY"])
+def write_local_configuration(workspace, **job_settings):
+    """The site of `--workers 1`."""
+    return workspace.write_configuration([{"name": "local", "workers": 1}], name="local.toml", **job_settings)
 
 
 def start_run(workspace, interface, launcher, options=(), output="output"):

@@ -53,7 +53,8 @@ def start_revised_run(workspace, name, factor, *options):
     workspace.environment["STORED_RUN_DIRECTORY"] = str(workspace.directory)
     workspace.write_file("three.csv", "x\n1\n2\n3\n")
     workspace.write_file("revision.sh", REVISION_SCRIPT.replace("FACTOR", str(factor)), 0o755)
-    options = ["--config", scenarios.write_local_configuration(workspace), "--table", "three.csv", *options]
+    configuration = scenarios.write_local_configuration(workspace, live_variables=["STORED_RUN_DIRECTORY"])
+    options = ["--config", configuration, "--table", "three.csv", *options]
     return workspace.start_job("./revision.sh", "{x}", output=name, options=options)
 
 
