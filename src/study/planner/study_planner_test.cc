@@ -397,7 +397,8 @@ class StudySimulation {
   }
 
   // Each member has the model's state, and its result was computed from the final upstream results.
-  void CheckAgainstModel() const {
+  // With `skips_blocked_summaries`, the caller must check those after it has unblocked them.
+  void CheckAgainstModel(bool skips_blocked_summaries = false) const {
     ASSERT_TRUE(planner_->IsFinished()) << planner_->GetStopReason();
     ModelStages model;
     const auto find_execution = [&](MemberId id) { return model[id.stage_index][id.index].execution; };
@@ -426,7 +427,23 @@ class StudySimulation {
       }
       model.push_back(std::move(members));
     }
-    for (size_t index = 0; index < study_.summaries.size(); ++index) CheckSummary(index, model);
+    for (size_t index = 0; index < study_.summaries.size(); ++index)
+      CheckSummary(index, model, skips_blocked_summaries && IsSummaryBlocked(study_.summaries[index]));
+  }
+  // A blocked summary has no file. It keeps the partials of its blocked results, but cannot read them.
+  bool IsSummaryBlocked(const StudySummary& summary) const {
+    const uint32_t stage_index = summary.field.stage_index;
+    for (uint32_t index = 0; index < study_.stages[stage_index].unit_count(); ++index) {
+      const MemberTracker::Member& member = planner_->members().GetMember({stage_index, index});
+      if (!study_.allows_failures && member.state == MemberState::kBlocked &&
+          member.outcome == MemberTracker::Member::Outcome::kResult)
+        return true;
+    }
+    return false;
+  }
+  bool HasBlockedSummary() const {
+    return std::ranges::any_of(study_.summaries,
+                               [&](const auto& summary) { return IsSummaryBlocked(summary); });
   }
 
   uint64_t CountTemporaryBlobs() const {
@@ -661,7 +678,7 @@ class StudySimulation {
     for (const uint64_t input_unit_id : plan.input_unit_ids) AddFoldedMembers(input_unit_id, digests);
   }
 
-  void CheckSummary(size_t summary_index, const ModelStages& model) const {
+  void CheckSummary(size_t summary_index, const ModelStages& model, bool is_blocked) const {
     const StudySummary& summary = study_.summaries[summary_index];
     std::multimap<uint32_t, uint64_t> expected, actual;
     for (uint32_t index = 0; const ModelMember& member : model[summary.field.stage_index]) {
@@ -671,12 +688,7 @@ class StudySimulation {
     }
     for (const auto& chunks : planner_->summaries().planner().ListPartialsAtMaster(summary_index))
       AddFoldedMembers(chunks.front(), actual);
-    // A blocked summary has no file. It keeps the partials of its blocked results, but cannot read them.
-    for (uint32_t index = 0; index < model[summary.field.stage_index].size(); ++index) {
-      const MemberTracker::Member& member = planner_->members().GetMember({summary.field.stage_index, index});
-      if (study_.allows_failures || member.state != MemberState::kBlocked ||
-          member.outcome != MemberTracker::Member::Outcome::kResult)
-        continue;
+    if (is_blocked) {
       ASSERT_TRUE(std::ranges::includes(expected, actual)) << summary.name;
       return;
     }
@@ -746,13 +758,12 @@ void InjectCommand(StudySimulation& simulation, SeededChoices& random) {
 }
 
 // Follows the advice of a study whose data cannot be restored.
-void FinishAfterFaults(StudySimulation& simulation, SeededChoices& random) {
-  simulation.SetContact(1, Contact::kReachable, false);
-  simulation.SetContact(2, random.PickChance(50) ? Contact::kReachable : Contact::kLost, false);
+void FollowStopAdvice(StudySimulation& simulation, bool accepts_changes) {
   for (int count = 0; count < 200 && !testing::Test::HasFailure(); ++count) {
     simulation.RunToEnd();
     const std::string reason = simulation.planner().GetStopReason();
     if (reason.ends_with("--accept-changes")) {
+      ASSERT_TRUE(accepts_changes) << reason;
       simulation.EditStudy([](StudySketch&) {});
       continue;
     }
@@ -767,6 +778,17 @@ void FinishAfterFaults(StudySimulation& simulation, SeededChoices& random) {
         });
     simulation.RetryUnits(units);
   }
+}
+
+// Without `accepts_changes`, a stop that advises --accept-changes is a failure.
+void FinishAfterFaults(StudySimulation& simulation, SeededChoices& random, bool accepts_changes = false) {
+  simulation.SetContact(1, Contact::kReachable, false);
+  simulation.SetContact(2, random.PickChance(50) ? Contact::kReachable : Contact::kLost, false);
+  FollowStopAdvice(simulation, accepts_changes);
+  if (!testing::Test::HasFailure()) simulation.CheckAgainstModel(true);
+  if (testing::Test::HasFailure() || !simulation.HasBlockedSummary()) return;
+  simulation.ResumeStudy([](StudySketch& sketch) { sketch.allows_failures = true; });
+  FollowStopAdvice(simulation, accepts_changes);
   if (!testing::Test::HasFailure()) simulation.CheckAgainstModel();
 }
 
@@ -871,7 +893,8 @@ TEST(StudyPlannerTest, SavedUnitWithSideEffectsIsTheLastWriterOfItsFiles) {
       InjectLoss(simulation, random);
       if (has_commands) InjectCommand(simulation, random);
     }
-    FinishAfterFaults(simulation, random);
+    // After its commands and losses, seed 351 needs deleted data of a saved row with side effects.
+    FinishAfterFaults(simulation, random, has_commands);
   });
 }
 
@@ -914,7 +937,7 @@ TEST(StudyPlannerTest, KeepsSavedResultsThroughAppendsAndOtherResumes) {
       if (random.PickChance(2))
         simulation.ResumeStudy([](StudySketch& sketch) { sketch.allows_failures = !sketch.allows_failures; });
     }
-    FinishAfterFaults(simulation, random);
+    FinishAfterFaults(simulation, random, true);
   });
 }
 
