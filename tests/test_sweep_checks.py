@@ -44,6 +44,7 @@ def make_study_history(directory):
         "executions": executions,
         "notes": {"runoff-0": 11},
         "blobs": ["first", "second"],
+        "original_tokens": list(TOKENS["annual"]),
         "stored_tokens": TOKENS["annual"],
     }
     reader = {"host": "a", "site": "home", "start_time": 0}
@@ -76,6 +77,10 @@ def overlap_members(**members):
     return start_second_member
 
 
+def report_false_loss(history):
+    vars(history.get_last("exit")).update(exit_status=1, output="metacomm: 1 members have lost a field")
+
+
 def test_every_check_detects_a_doctored_study(tmp_path):
     doctors = {
         study_checks.check_only_provisional_rows_change: [
@@ -105,7 +110,11 @@ def test_every_check_detects_a_doctored_study(tmp_path):
             set_value("final", "stored_tokens", value=None),
         ],
         study_checks.check_temporary_fields_are_deleted: [set_value("final", "blobs", value=["a", "b", "c"])],
-        study_checks.check_study_exit_statuses: [set_value("exit", "exit_status", value=1)],
+        study_checks.check_study_exit_statuses: [
+            set_value("exit", "exit_status", value=1),
+            report_false_loss,
+            set_value("final", "original_tokens", 0, value=0),
+        ],
     }
     cases = [(doctor, check) for check, functions in doctors.items() for doctor in functions]
     history = make_study_history(tmp_path)

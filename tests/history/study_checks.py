@@ -139,11 +139,19 @@ def check_hosts_are_not_oversubscribed(history):
             del members[key]
 
 
+def count_missing_originals(end):
+    """Compares the files in the stores with the results, without metacomm's readers."""
+    expected_tokens = collections.Counter(token for _, token, _ in end.stages["annual"] if token is not None)
+    return (expected_tokens - collections.Counter(end.original_tokens)).total()
+
+
 def check_stored_fields_are_exact_or_lost(history):
     """Only an erased disk loses a field with store=site, and `retry --lost-fields` replaces it."""
     has_erased = any(fault.keys.get("erase") for fault in history.select("fault"))
     for end in select_ends(history):
-        if end.stored_tokens is None and has_erased and end.kind == "final":
+        if (missing_count := count_missing_originals(end)) and not (has_erased and end.kind == "final"):
+            yield f"the stores lack {missing_count} fields"
+        if end.stored_tokens is None and missing_count:
             continue
         if end.stored_tokens != (expected := [token for _, token, _ in end.stages["annual"]]):
             yield f"the stored fields have the tokens {end.stored_tokens}, expected {expected}"
@@ -157,13 +165,23 @@ def check_temporary_fields_are_deleted(history):
 
 
 def check_study_exit_statuses(history):
-    """Status 1 is right only for full stores, and for fields that an erased disk has lost."""
+    """Status 1 is right only for full stores, or with the exact number of the fields that the stores lack."""
     yield from check_exit_statuses(history)
-    has_erased = any(fault.keys.get("erase") for fault in history.select("fault"))
-    for event in history.select("exit"):
-        is_true_loss = has_erased and "have lost a field with store=site" in event.output
-        if event.exit_status == 1 and "store_size" not in event.output and not is_true_loss:
-            yield f"`metacomm run` has exited with 1: {event.output}"
+    missing_count = 0  # At the next end of the job, if no other exit precedes that.
+    for event in reversed(history.events):
+        if event.kind in ("final", "repaired"):
+            missing_count = count_missing_originals(event)
+        elif event.kind == "exit":
+            names_loss = missing_count > 0 and f": {missing_count} members have lost a field" in event.output
+            if event.exit_status == 1 and "store_size" not in event.output and not names_loss:
+                yield f"status 1 with {missing_count} missing fields: {event.output}"
+            if (
+                event.exit_status == 0
+                and missing_count
+                and "stored fields are unconfirmed" not in event.output
+            ):
+                yield f"`metacomm run` has exited with 0, although {missing_count} fields are missing"
+            missing_count = 0
 
 
 STUDY_RESULT_CHECKS = [

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import io
 import re
+import struct
 import time
 
 import netCDF4
@@ -55,6 +56,11 @@ def parse_execution(line):
     members = dict(zip(["row", "token", "input_sum", "pid"], map(int, numbers), strict=True))
     members |= {"cores": int(core_count), "memory": int(memory_size), "gpus": re.findall(r"\d+", gpus)}
     return members | {"kind": kind, "stage": stage, "host": host}
+
+
+def read_first_cell(blob_path):
+    """It follows the checksum of the blob's first chunk."""
+    return struct.unpack_from("=d", blob_path.read_bytes(), 8)[0]
 
 
 class StudyScenario(SiteScenario):
@@ -229,6 +235,7 @@ class StudyScenario(SiteScenario):
             executions=list(map(parse_execution, (directory / "executions.txt").read_text().splitlines())),
             notes={path.name: int(path.read_text()) for path in (directory / "notes").iterdir()},
             blobs=[[path.name, path.stat().st_size] for path in self.list_blobs()],
+            original_tokens=list(map(read_first_cell, self.list_blobs())),
             stored_tokens=(stored_tokens := self.fetch_stored_tokens()),
             excluded_hosts=job.get_status()["excluded_hosts"],
         )
