@@ -126,7 +126,11 @@ class WorkerProcess : private WorkerEnvironment {
                            admission_.PrefetchVerdict(node_.ensemble().hash);
                        });
                      },
-                 .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
+                 .on_fatal_error =
+                     [this](const Error& error) {
+                       record_.SetExitReason(ExitReason::kRejected);
+                       ExitWithError(error.what());
+                     }}) {
     node_.SetContextId(admission_.context_id());
     WatchDrainSignal();
     if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(input_waits_);
