@@ -21,6 +21,7 @@
 
 #include "base/system/file_descriptor.h"
 #include "base/system/process_status.h"
+#include "base/system/system_call_numbers.h"
 #include "ensemble/observer/registers.h"
 
 namespace metacomm {
@@ -31,16 +32,6 @@ using enum Operation;
 // From the kernel's headers, of which a portable build has those of Linux 3.10. Calls from 424 on have the
 // same number on every architecture.
 constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437, kFaccessat2Call = 439;
-#if defined(__x86_64__)
-constexpr long kRenameat2Call = 316, kSeccompCall = 317, kStatxCall = 332, kCopyFileRangeCall = 326;
-#elif defined(__powerpc__)
-constexpr long kRenameat2Call = 357, kSeccompCall = 358, kStatxCall = 383, kCopyFileRangeCall = 379;
-#elif defined(__aarch64__)
-constexpr long kRenameat2Call = 276, kSeccompCall = 277, kStatxCall = 291, kCopyFileRangeCall = 285;
-#else
-constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp, kStatxCall = SYS_statx,
-               kCopyFileRangeCall = SYS_copy_file_range;
-#endif
 constexpr long kGetSystemCallRequest = 0x420e;
 constexpr long kQueryActionOperation = 2, kFilterMode = 2;
 constexpr uint32_t kSetOpenFileLock = 37, kWaitForOpenFileLock = 38;

@@ -1,15 +1,28 @@
 #include "launcher/ownership/store_continuity.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
+#include "base/system/system_call_numbers.h"
 #include "launcher/takeover/holder_directory.h"
 #include "store/store_location.h"
 
 namespace metacomm {
 namespace {
+
+// The kernel's struct statx and STATX_BTIME, which glibc 2.17 lacks.
+struct ExtendedStatus {
+  uint32_t mask;
+  std::array<char, 76> leading_fields;
+  int64_t birth_seconds;
+  uint32_t birth_nanoseconds;
+  std::array<char, 164> trailing_fields;
+};
+static_assert(sizeof(ExtendedStatus) == 256);
+constexpr unsigned kBirthTimeMask = 0x800;
 
 void MoveSitesToFront(const std::vector<std::string>& names, JobDescription& job) {
   std::vector<SiteDescription> sites;
@@ -27,10 +40,11 @@ void MoveSitesToFront(const std::vector<std::string>& names, JobDescription& job
 }  // namespace
 
 uint64_t ReadBirthTime(const Path& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+  ExtendedStatus status{};
+  if (syscall(kStatxCall, AT_FDCWD, path.c_str(), 0, kBirthTimeMask, &status) != 0 ||
+      (status.mask & kBirthTimeMask) == 0)
     return 0;
-  return static_cast<uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return static_cast<uint64_t>(status.birth_seconds) * 1'000'000'000 + status.birth_nanoseconds;
 }
 
 bool IsLaunchedDirectory(const Path& output_directory, const JobDescription& job) {

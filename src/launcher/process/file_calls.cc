@@ -11,22 +11,13 @@
 #include <utility>
 
 #include "base/system/process_status.h"
+#include "base/system/system_call_numbers.h"
 
 namespace metacomm {
 namespace {
 
 using Access = FileOverlay::Access;
 
-// From the kernel's headers, of which a portable build has those of Linux 3.10.
-#if defined(__x86_64__)
-constexpr long kStatxNumber = 332, kCopyFileRangeNumber = 326;
-#elif defined(__powerpc__)
-constexpr long kStatxNumber = 383, kCopyFileRangeNumber = 379;
-#elif defined(__aarch64__)
-constexpr long kStatxNumber = 291, kCopyFileRangeNumber = 285;
-#else
-constexpr long kStatxNumber = SYS_statx, kCopyFileRangeNumber = SYS_copy_file_range;
-#endif
 constexpr uint64_t kStatxInodeOffset = 32;
 #ifdef SYS_fstat64
 constexpr long kFstatNumber = SYS_fstat64, kFstatatNumber = SYS_fstatat64, kSendfileNumber = SYS_sendfile64;
@@ -136,8 +127,8 @@ std::optional<PathCall> DecodePathCall(pid_t thread_id, const SystemCallStop& st
 
 std::optional<WriteCall> DecodeWriteCall(pid_t thread_id, const SystemCallStop& stop) {
   const auto number = static_cast<long>(stop.number_or_result);
-  const auto descriptor = static_cast<int>(stop.arguments[number == kCopyFileRangeNumber ? 2 : 0]);
-  const bool is_copy = number == kCopyFileRangeNumber || number == kSendfileNumber;
+  const auto descriptor = static_cast<int>(stop.arguments[number == kCopyFileRangeCall ? 2 : 0]);
+  const bool is_copy = number == kCopyFileRangeCall || number == kSendfileNumber;
   if (!is_copy && FindDescriptorUse(stop, descriptor) != DescriptorUse::kWrite) return std::nullopt;
   WriteCall call{fmt::format("/proc/{}/fd/{}", thread_id, descriptor)};
   struct stat status{};
@@ -195,7 +186,7 @@ std::optional<StatusCall> DecodeStatusCall(pid_t thread_id, const SystemCallStop
       return StatusCall{descriptor, stop.arguments[1] + kInodeOffset};
     case kFstatatNumber:
       return StatusCall{find_descriptor(), stop.arguments[2] + kInodeOffset};
-    case kStatxNumber:
+    case kStatxCall:
       return StatusCall{find_descriptor(), stop.arguments[4] + kStatxInodeOffset};
 #if defined(SYS_stat64)
     case SYS_stat64:
