@@ -226,13 +226,21 @@ def test_edit_in_place_does_not_reach_a_running_job(workspace, kind):
 
 def test_descendants_in_other_sessions_end_with_the_attempt(workspace):
     shutil.copy(shutil.which("sleep"), workspace.directory / "daemon")
-    script = (
-        f"pgrep -c -f '^{workspace.directory}/daemon'; setsid {workspace.directory}/daemon 1000 & sleep {{x}}"
-    )
+    pids_path = workspace.write_file("pids", "")
+    # It counts the earlier members' daemons that still run. The observer ignores paths below /proc.
+    script = f"""count=0
+    while read -r pid; do
+      ! grep -qsF {workspace.directory}/daemon /proc/$pid/cmdline || count=$((count + 1))
+    done < /proc/self/root{pids_path}
+    echo $count
+    setsid {workspace.directory}/daemon 1000 &
+    echo $! >> /proc/self/root{pids_path}
+    sleep {{x}}"""
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
     settings = {"options": ["--timeout", "5s"], "configuration": configuration, "expected_status": 1}
     job = run_table(workspace, "x\n1000\n0\n0\n", "sh", "-c", script, **settings)
     assert list_column(job, "stdout", "--status", "saved") == ["0\n", "0\n"]
+    assert len(pids_path.read_text().split()) == 3
     assert list_column(job, "error")[0].startswith("timeout")
 
 
