@@ -136,7 +136,8 @@ def test_added_worker_is_checked_in_fresh_processes(workspace, compile_program):
     workspace.start_command(
         "metacomm", "worker", "--job", "output", "--", *program, environment={"SCALE": "1.01"}
     )
-    job.wait_for_status(lambda status: status["running_count"] == 2)
+    # The first worker waits, so this result is the added one's, and no copy can replace it.
+    job.wait_for_saved_count(11)
     program[1].unlink()
     job.wait_for_exit(2)
     assert "it changes result by 1% in unit 0" in job.read_output()

@@ -1,6 +1,6 @@
 // Usage: context_probe HOLD_PATH [MARKER_PATH]
-// Unit i returns (i + 0.5) * $SCALE. From unit 10 on, it waits while HOLD_PATH exists. With MARKER_PATH, the
-// first attempt of unit 3 changes the process's state and fails.
+// Unit i returns (i + 0.5) * $SCALE. Without that variable, units from 10 on wait while HOLD_PATH exists.
+// With MARKER_PATH, the first attempt of unit 3 changes the process's state and fails.
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdlib.h>
@@ -19,7 +19,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
     scale = 100;
     return 1;
   }
-  while (unit_id >= 10 && access(arguments[1], F_OK) == 0) usleep(10000);
+  while (unit_id >= 10 && getenv("SCALE") == NULL && access(arguments[1], F_OK) == 0) usleep(10000);
   *(double*)result = scale * *(const double*)input;
   return 0;
 }
