@@ -105,6 +105,10 @@ def test_own_files_of_units_cost_one_execution_only_if_they_are_new(workspace):
     model = Model(workspace)
     directory = workspace.directory
     model.command = ["sh", "-c", f"echo {{x}} >> {directory}/executions; cat {directory}/rain/{{x}}"]
+    # A check appends only to an ignored file.
+    model.settings["configuration"] = workspace.write_configuration(
+        [{"name": "local", "workers": 1}], ignored_paths=[str(directory / "executions")]
+    )
     for index in range(4):
         workspace.write_file(f"rain/{index}", str(index + 1))
     for row_count in (2, 4):
