@@ -11,7 +11,9 @@ from study_file_support import list_cells, run_study
 @pytest.fixture(scope="module")
 def package_directory(build_directory, build_once):
     script = SOURCE_DIRECTORY / "packaging/build_packages.sh"
-    return build_once("packages", lambda workspace: workspace.run_command(script, build_directory, "."))
+    return build_once(
+        "packages", lambda workspace: workspace.run_command(script, build_directory, ".", timeout=600)
+    )
 
 
 @pytest.fixture(params=["tar.gz", "deb"])
