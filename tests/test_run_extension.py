@@ -196,7 +196,8 @@ def test_table_run_gets_a_site_with_its_own_program(workspace):
     sites = [{"name": "home", "workers": 1}, {"name": "later", "workers": 1, "program": ["./second"]}]
     jobs = []
     for count in (1, 2):
-        configuration = workspace.write_configuration(sites[:count])
+        # Otherwise the lines that a check appends to these files would be discarded.
+        configuration = workspace.write_configuration(sites[:count], ignored_paths=["started-*"])
         jobs.append(
             workspace.start_job(
                 "./first", "{x}", configuration=configuration, options=["--table", "table.csv"]
