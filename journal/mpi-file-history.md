@@ -22,6 +22,7 @@ The tracer outlives its rank, so it keeps the history in memory and stores it at
 
 - The tracer first stopped at every system call, since a process under a seccomp filter can never be released. Messages then cost so many stops that a
   test with many small tasks exceeded its 120 s on a loaded host. The library now installs filters, unless it has LeakSanitizer.
+- A replay still stopped at every call. One of a worker that polls repeats each failed poll, and took 70 s on a loaded host. It now has filters too.
 - A write at the moment of a SIGKILL may or may not have happened. The tracer therefore prints itself. Doing so for appends too left the offset behind, so the file now tells.
 - Taking back each file by itself gave states that no run has: a marker without its result, or an input under neither name.
 - Two files of equal size were taken for equal. With times in its lines, a buffer is cut at another point of a line.

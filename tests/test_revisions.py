@@ -305,7 +305,7 @@ def test_reissued_rank_whose_library_cannot_be_pinned_ends_the_job(workspace, is
     source = SOURCE_DIRECTORY / "tests/programs/mpi/versioned_worker.c"
     workspace.run_command("mpicc.metacomm", source, "-o", "model", *flags)
     # Otherwise the worker's own check of its repeated answer may end the job first.
-    settings = {"mpi_reissue": {"task_tags": [1], "result_tags": [2]}, "result_tolerance": float("inf")}
+    settings = {"mpi_reissue": {"task_tags": [1], "result_tags": [2], "varying_values": "any"}}
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}], **settings)
     output = workspace.run_job("./model", configuration=configuration, expected_status=1).read_output()
     assert "task 0: version 1" in output

@@ -46,7 +46,8 @@ class RankFiles {
 
   // Otherwise the calls that InstallFileCallFilter stops at suffice.
   bool NeedsAllCalls() const {
-    return is_replaying_ || update_check_ || HasEarlySignal() || !listings_.empty();
+    return (is_replaying_ && overlay_.has_lost_input()) || update_check_ || HasEarlySignal() ||
+           !listings_.empty();
   }
   bool is_replaying() const { return is_replaying_; }
 

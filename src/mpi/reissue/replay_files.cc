@@ -38,7 +38,7 @@ void EndFileRedirection(bool has_moved) {
   }
 }
 
-void InstallFileCallFilter() {
+void InstallFileCallFilter(bool has_replay) {
   // The observer's filter has the calls with paths.
   constexpr long kDescriptorCalls[] = {
       SYS_write,           SYS_writev,     SYS_pwrite64, SYS_pwritev, SYS_ftruncate, SYS_sendfile, SYS_close,
@@ -49,13 +49,27 @@ void InstallFileCallFilter() {
       SYS_copy_file_range,
 #endif
   };
+  // Only the private view of a replay needs these.
+  constexpr long kReplayCalls[] = {
+      SYS_getdents64, SYS_fchmodat,  SYS_fchownat, SYS_utimensat,
+#ifdef SYS_fstat64
+      SYS_fstat64,    SYS_fstatat64,
+#else
+      SYS_fstat,      SYS_newfstatat,
+#endif
+#ifdef SYS_open
+      SYS_chmod,      SYS_chown,     SYS_utime,    SYS_utimes,
+#endif
+  };
   const char* const problem = std::getenv(kReplayTracerVariable);
   // LeakSanitizer needs a process that the tracer can release.
   if (problem == nullptr || *problem != '\0' || GetSpeculationFlag() == 0 ||
       dlsym(RTLD_DEFAULT, "__lsan_do_leak_check") != nullptr)
     return;
   std::vector<sock_filter> filter = {{BPF_LD | BPF_W | BPF_ABS, 0, 0, seccomp::kNumberOffset}};
-  for (const long number : kDescriptorCalls) {
+  std::vector<long> numbers(std::begin(kDescriptorCalls), std::end(kDescriptorCalls));
+  if (has_replay) numbers.insert(numbers.end(), std::begin(kReplayCalls), std::end(kReplayCalls));
+  for (const long number : numbers) {
     filter.push_back({BPF_JMP | BPF_JEQ, 0, 1, static_cast<uint32_t>(number)});
     filter.push_back({BPF_RET, 0, 0, seccomp::kTraceAction});
   }

@@ -8,6 +8,6 @@ void EndFileRedirection(bool has_moved);
 
 // Lets the tracer stop the calling thread and its future descendants only at their file operations.
 // Otherwise, as before Linux 4.17 or under an emulator, it stops them at every system call.
-void InstallFileCallFilter();
+void InstallFileCallFilter(bool has_replay);
 
 }  // namespace metacomm::mpi

@@ -43,7 +43,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
     } else if (!rules_.has_stateless_workers) {
       RequireTracer(lock);
     }
-    InstallFileCallFilter();
+    InstallFileCallFilter(!is_live_);
     if (environment_.process.launch_id == 0) ScheduleKeepalive();
   }
 
