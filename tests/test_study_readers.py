@@ -30,7 +30,9 @@ def test_commands_take_the_rows_of_a_stage(workspace):
     workspace.run_metacomm("extract", "output", "--stage", "b", "--output", "files")
     paths = (workspace.directory / "files").glob("*/log.txt")
     assert {path.parent.name: path.read_text() for path in paths} == {"1": "2\n", "3": "4\n"}
-    workspace.run_metacomm("summarize", "output", "--stage", "b", "--field", "y", "--output", "summary.nc")
+    arguments = ["summarize", "output", "--stage", "b", "--field", "y", "--output", "summary.nc"]
+    assert "skipped row 0" in workspace.run_metacomm(*arguments, expected_status=2).stderr
+    workspace.run_metacomm(*arguments, "--missing-as", "omit")
     assert xarray.load_dataset(workspace.directory / "summary.nc")["y_mean"] == 30
 
     text = workspace.run_metacomm("failures", "output").stdout

@@ -284,8 +284,10 @@ def test_damaged_partials_and_fields_are_computed_again(study, workspace):
 @pytest.mark.parametrize("store", ["site", "master"])
 def test_cell_that_only_some_members_miss_is_refused_until_it_is_declared(study, workspace, store):
     study.write_events(12)
-    study.write_study([{"name": "events", "field": "flood.depth"}], store)
     workspace.write_configuration([{"name": "home", "workers": 2}])
+    study.write_study([{"name": "events", "field": "flood.depth"}], store)
+    assert "cannot summarize the skipped row" in study.run_job(expected_status=2).read_output()
+    study.write_study([{"name": "events", "field": "flood.depth", "where": ["rain>0"]}], store)
     job = study.run_job(expected_status=1)
     assert "summary events: cannot summarize depth: depth[" in job.read_output()
     assert not (job.output_directory / "summaries/events.nc").exists()
@@ -345,7 +347,8 @@ def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
         job.output_directory / "summaries/years.nc"
     )
     assert len(list(job.output_directory.glob("stores/fetched-*/*/*"))) == 1  # For the coordinates.
-    assert "missing in some members" in summarize(expected_status=2)
+    assert "cannot summarize the skipped row" in summarize(expected_status=2)
+    assert "missing in some members" in summarize("--where=rain>0", expected_status=2)
     max(
         (path for path in study.list_blobs() if "fetched" not in path.parts),
         key=lambda path: int(path.name.split("-")[0]),
