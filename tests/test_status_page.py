@@ -302,10 +302,9 @@ def test_sustained_rate_is_no_burst(workspace, browser):
     assert browser.execute_script(script, [2] * 40 + [26] + [2] * 9) == 4
 
 
-def test_range_of_a_sample_is_named_so(workspace, browser):
-    workspace.write_file("members.csv", "value\n" + "".join(f"{value}\n" for value in range(10_001)))
-    options = ["--table", "members.csv", "--workers", 4, "--discard-stdout", "--output-column", "flow=-"]
-    job = workspace.run_job("echo", "{value}", "1", options=options)
+def test_range_of_a_sample_is_named_so(workspace, compile_program, browser):
+    # One member more than a sample has. A linked program starts no process for each.
+    job = workspace.run_job(compile_program("programs/numbered_series.c"), 10_001, options=["--workers", 4])
     open_page(browser, start_server(workspace, job.output_directory)[1])
     wait_for_text(browser, "#ensemble-legend", "range of the sample")
 
