@@ -13,7 +13,10 @@ Rank 0 counted the dead process's `MPI_Finalize`, and the new process exited as 
 
 ## Fix
 
-Rank 0 leaves only after a live process of each worker has confirmed the end. A worker that is killed later gives status 1.
+Rank 0 leaves only after a live process of each worker has confirmed the end. A worker that is killed after `MPI_Finalize` gives status 1.
+
+A process that starts after rank 0 has left exits with status 0. Failing there was tried, and failed jobs whose rank had moved and finished before its
+new allocation started. So a kill in the round trip between a worker's confirmation and the return of its `MPI_Finalize` can still go unnoticed.
 
 ## Cost
 

@@ -219,7 +219,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
   // Rank 0 has finalized, so an earlier process of this rank has answered all of its tasks.
   void ExitIfJobHasEnded() const {
     if (!environment_.messenger.HasEnded(kMasterRank)) return;
-    if (!rules_.has_stateless_workers)
+    // Without a welcome, this process is superfluous: a new allocation starts a rank that has moved and
+    // finished.
+    if (!rules_.has_stateless_workers && checker_)
       ThrowReplayError("rank 0 has left MPI_Finalize, so it cannot complete its files; repeat the job");
     ProcessRecord::Attach().SetFinished();
     ExitProcess(0);
