@@ -1,5 +1,8 @@
 // Runs a MasterCore. The calling thread runs the user's callbacks, and a progress thread does the rest.
+#include <algorithm>
 #include <future>
+#include <mutex>
+#include <utility>
 
 #include "base/files/pinned_directory.h"
 #include "base/files/process_lock.h"
@@ -190,14 +193,26 @@ class MasterProcess : private MasterResources, private MasterCore {
     // Only a program's own callbacks read its files again in a replay.
     if (context_.job.master_site != context_.job.origin_site && !ensemble_.make_unit_source &&
         !ensemble_.find_staged_digest) {
+      // The loop may have stopped before it has run the check that LogMasterFiles has posted.
+      CheckQueuedFiles();
       guard_->CheckMasterFiles(Observer::GetInstance().TakeLoggedFiles());
       guard_->files().RefuseReplacedMasterFile();
     }
   }
 
   void LogMasterFiles() {
-    if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
-      loop.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
+    std::vector<ObservedFile> files = Observer::GetInstance().TakeLoggedFiles();
+    if (files.empty()) return;
+    const std::lock_guard lock(queued_files_mutex_);
+    std::ranges::move(files, std::back_inserter(queued_files_));
+    loop.Post([this] { CheckQueuedFiles(); });
+  }
+
+  void CheckQueuedFiles() {
+    std::unique_lock lock(queued_files_mutex_);
+    const std::vector<ObservedFile> files = std::exchange(queued_files_, {});
+    lock.unlock();
+    if (!files.empty()) guard_->CheckMasterFiles(files);
   }
 
   // A handler may read its first file after the last input was made.
@@ -299,6 +314,9 @@ class MasterProcess : private MasterResources, private MasterCore {
 
   MasterStatus status_;
   MovedConversions moved_conversions_;
+  std::mutex queued_files_mutex_;
+  std::vector<ObservedFile>
+      queued_files_;  // The callbacks have read them, and the guard has not checked them.
   std::optional<SiteClient> client_;
   TimePoint next_wait_report_time_;
   bool has_waited_ = false;
