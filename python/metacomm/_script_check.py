@@ -27,6 +27,8 @@ from .errors import Error, RefusedError, warn_of_results
 
 # An execution may take this long plus a multiple of the unit's time. A thread pool can hang after a fork.
 BASE_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 3, 4
+# A later execution follows one that has not hung and has shown a difference, which a timeout would accept.
+LATER_TIMEOUT_FACTOR = 40
 POLL_SECONDS = 0.1
 # From this duration, a unit is repeated once for each function, unless the call has computed new results.
 LONG_UNIT_SECONDS = 5
@@ -203,6 +205,8 @@ class ScriptCheck:
             timeout = (
                 BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * reply["unit_seconds"] if has_timeout else math.inf
             )
+            load_factor = max(os.getloadavg()[0] / (os.cpu_count() or 1), 1)
+            timeout *= LATER_TIMEOUT_FACTOR if execution_count > 0 else load_factor
             result = self.execute_row(row, reply, timeout, is_interrupted)
             reply, row = client.send_request("continue_check", result)
             execution_count += 1
