@@ -16,6 +16,10 @@ def test_pool_goes_on_after_the_loss_of_the_masters_host(workspace, run_script):
                 while not read_status()["takeover"]["is_available"]:
                     time.sleep(0.1)
                 subprocess.check_output(["metacomm", "testbed", "faults", "output", "faults.toml"])
-                print(list(pool.map(abs, [-3, -4])), read_status()["master_host"].startswith("home-login"))
+                print(list(pool.map(abs, [-3, -4])))
+                # The fault is asynchronous, so that map may have ended before it.
+                while not read_status()["master_host"].startswith("home-login"):
+                    time.sleep(0.1)
+                print(list(pool.map(abs, [-5, -6])))
         """)
-    assert completed.stdout == "[1, 2]\n[3, 4] True\n"
+    assert completed.stdout == "[1, 2]\n[3, 4]\n[5, 6]\n"

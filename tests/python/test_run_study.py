@@ -21,7 +21,9 @@ with pytest.raises(metacomm.Error, match="unit 0 is skipped"):
     results["y"][0]
 assert list(results.to_pandas().status) == ["skipped", "saved", "blocked", "saved"]
 assert list(results.to_xarray().status.values) == [2, 0, 3, 0]
-assert results.summarize("y")["mean"] == 30
+with pytest.raises(metacomm.RefusedError, match="skipped row 0"):
+    results.summarize("y")
+assert results.summarize("y", missing_as="omit")["mean"] == 30
 
 study = pathlib.Path("study.toml")
 study.write_text("allow_failures = true\\n" + study.read_text())
