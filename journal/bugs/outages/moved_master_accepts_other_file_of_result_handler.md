@@ -2,6 +2,7 @@
 
 Class: wrong answer. Found by: the review of release 0.5.0.
 Test: `tests/cases/bugs/outages/moved_master_accepts_other_file_of_result_handler.sh`.
+The case waits until the record is replicated. `moved_master_misses_file_read_just_before_loss.sh` does not, and is open.
 
 ## Symptom
 
