@@ -16,6 +16,11 @@ namespace {
 
 using enum ContextVerdict;
 
+// The EnvironmentChecker has refused the variables that the code names. Libraries read thread counts unseen.
+bool IsUnnamedSetting(const std::string& difference) {
+  return IsVariableDifference(difference) && !difference.ends_with("_NUM_THREADS");
+}
+
 std::string DescribeObstacle(const CheckScope& scope, const std::string& obstacle) {
   return fmt::format("was not checked{}, because {}",
                      scope.stage() != nullptr ? " in stage " + scope.GetName() : "", obstacle);
@@ -282,8 +287,10 @@ bool ContextCheck::Conclude(Obstacles obstacles) {
     const bool is_final =
         scope.HasSideEffects() && record.is_resume && scope.FindPeer() == nullptr && !registry_.MayGetPeer();
     may_be_refused |= is_final && !has_live_variables && scope.stage() == nullptr;
-    // The user has declared that no result depends on them.
-    if (!has_live_variables || !(has_round_ended || is_final)) return false;
+    // The user has declared that no result depends on them, or no code of the Pool names them.
+    const bool is_harmless = has_live_variables || (GetComparison(scope).has_other_inputs &&
+                                                    std::ranges::all_of(differences_, IsUnnamedSetting));
+    if (!is_harmless || !(has_round_ended || is_final)) return false;
     registry_.RecordAgreement(id_, scope.GetName(), {.remark = DescribeObstacle(scope, entry.second)});
     return true;
   });
