@@ -9,6 +9,8 @@ source "$(dirname "$0")/../../lib/common.sh"
 compile_scaled_model
 write_three_sites 0 6 0
 sed -i '1i live_variables = ["PROJECT_NAME"]' sites.toml
+# A check appends only to an ignored file.
+sed -i "1i ignored_paths = [\"$PWD/started.csv\"]" sites.toml
 start_job() { metacomm run --quiet --config sites.toml --output out -- ./model 3000 1 1500 2> stderr & }
 start_job
 wait_for_saved_count out 7

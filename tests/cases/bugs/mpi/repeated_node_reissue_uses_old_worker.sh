@@ -3,6 +3,8 @@
 # rank 0 prepares its tasks, the user stops the command of its host, corrects the input, and repeats that command.
 # Expected: rank 0 never prints "result 100", which is from the old input.
 # CONTROL=1 stops and repeats both commands.
+# The old input is never used. But if the worker notices rank 0's death first, its command ends, and the new rank 0 waits for it.
+# Expected failure: race
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

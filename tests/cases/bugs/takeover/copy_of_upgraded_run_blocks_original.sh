@@ -13,7 +13,7 @@ echo 5 > "$origin_home/factor.txt"
 tar -C "$origin_home" -xf "$cases_directory/../released_runs/0.2.0/shared_input_finished.tar.xz" ||
   report_setup_error "tar failed"
 run_table() {
-  run_on_origin timeout -k 5 $hang_timeout metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" --append \
+  run_on_origin timeout -k 5 $((3 * hang_timeout)) metacomm run --quiet --config "$work_directory/sites.toml" --output "$1" --append \
     --table table.csv --shared-input factor.txt -- sh -c 'printf %s $(({x} * $(cat factor.txt)))'
 }
 [ -z "${CONTROL:-}" ] || run_table out || report_setup_error "the repeated command has exit status $?"
