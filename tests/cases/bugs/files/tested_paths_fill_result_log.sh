@@ -12,6 +12,7 @@ write_table 100
 write_local_site 2
 run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 require_success "the run"
-size_kb=$(du -sk out | cut -f 1)
+# file-writers is a preallocated table of a fixed size.
+size_kb=$(du -sk --exclude=file-writers out | cut -f 1)
 ((size_kb < 2000)) && report_pass "the output directory has $size_kb kB"
 report_failure "the output directory of 100 empty results has $size_kb kB"
