@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from cluster_services import SlurmCluster, SshServer
@@ -131,7 +132,11 @@ def test_replica_whose_directory_is_removed_copies_everything_again(workspace, p
         hosts.freeze_host(host)
         shutil.rmtree(hosts.get_output_directory(host))
         hosts.thaw_host(host)
-        wait_until(lambda host=host: list(hosts.find_paths(host, "holders/*/run/master_command")))
+        for pattern in ("holders/*/run/master_command", "replicas/*/commit"):
+            wait_until(lambda host=host, pattern=pattern: list(hosts.find_paths(host, pattern)))
+        # An earlier status may describe the log that was removed.
+        copy_time = time.time()
+        hosts.wait_for_status(host, lambda status, start=copy_time: status["takeover"]["updated_at"] > start)
         hosts.wait_for_takeover_availability(host)
     start_counts = count_starts(workspace)
     hosts.kill_host(ORIGIN, loses_disk=True)

@@ -44,7 +44,8 @@ def find_violations(history, checks):
 
 def assert_doctored_histories_are_detected(history, checks, cases):
     """Each case is a function that breaks a promise in `history`, and the check that must notice it."""
-    assert find_violations(history, checks) == {}
+    violations = find_violations(history, checks)
+    assert violations == {}, violations
     assert {check for _, check in cases} == set(checks)
     for doctor_history, check in cases:
         doctored_history = copy.deepcopy(history)

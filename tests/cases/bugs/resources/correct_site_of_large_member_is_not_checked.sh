@@ -4,7 +4,7 @@
 # Expected: status 0.
 # Cause: UnitResources::BeginAttempt in src/ensemble/worker/resources/unit_resources.cc gives a check no further nodes.
 # CONTROL=1 uses ranks that fit one host together.
-# Expected failure: open
+# Expected failure: race
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > flood.c <<'SOURCE'
