@@ -38,3 +38,14 @@ def test_small_study_is_verified_and_reported(workspace):
     assert 0 < figures["share_of_schedule"] < 1
     assert 0 < figures["core_time_shares"]["busy"] < 1
     assert figures["link_bytes"] > 0
+
+
+def test_random_study_is_verified_and_reported(workspace):
+    options = ["--seeds", 7, "--scale", 0.02, "--without", "faults", "allocations", "store-limits"]
+    options += ["--prefix", workspace.prefix, "--directory", "."]
+    command = [sys.executable, "-m", "benchmarks.studies", "random", *options]
+    figures = json.loads(
+        workspace.run_command(*command, environment=ENVIRONMENT, timeout=2 * DEFAULT_TIMEOUT).stdout
+    )
+    assert len(figures["shape"]["stages"]) == 3
+    assert 0 < figures["share_of_schedule"] <= figures["share_with_last_partial"] < 1

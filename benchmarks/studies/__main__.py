@@ -1,7 +1,9 @@
 """Runs studies on the testbed, checks every result and map, and compares the time with a list schedule."""
 
 import argparse
+import concurrent.futures
 import csv
+import functools
 import json
 import os
 import subprocess
@@ -16,10 +18,12 @@ import numpy
 
 from .generators import GENERATORS, Study
 from .list_schedule import compute_makespan
+from .random_study import generate_random_study
 from .simulation import simulate_job
 from .sites import SITES
 from .trace_figures import compute_trace_figures
 
+STUDY_GENERATORS = GENERATORS | {"random": generate_random_study}
 GOAL_SHARE, POLL_SECONDS = 0.9, 0.5
 
 
@@ -101,15 +105,19 @@ def measure_study(name: str, seed: int, directory: Path, options: argparse.Names
     subprocess.run(["cc", "-O2", Path(__file__).with_name("study_member.c"), "-o", program], check=True)
     study = Study(directory, program, seed, options.scale)
     study.hides_durations = "predictors" in options.without
-    GENERATORS[name](study)
+    STUDY_GENERATORS[name](study)
     if "faults" in options.without:
         study.testbed.faults = []
     if "allocations" in options.without:
         study.testbed.has_allocations = False
     if "store-limits" not in options.without:
-        study.testbed.store_size = round(study.output_bytes * options.store_share / len(SITES))
+        store_size = round(study.output_bytes * (options.store_share or study.store_share) / len(SITES))
+        study.testbed.store_size = max(store_size, study.minimum_store_size)
     write_files(study)
     schedule_seconds = compute_makespan(study.members, study.testbed)
+    limit_seconds = schedule_seconds
+    if transfer_seconds := study.compute_transfer_seconds():
+        limit_seconds = max(limit_seconds, compute_makespan(study.members, study.testbed, transfer_seconds))
     load = os.getloadavg()[0]
     if options.simulator:
         figures = simulate_job(study, options.simulator.resolve())
@@ -118,23 +126,47 @@ def measure_study(name: str, seed: int, directory: Path, options: argparse.Names
         verify_results(study, metacomm)
     return {
         "share_of_schedule": round(schedule_seconds / figures["run_seconds"], 3),
+        "share_with_last_partial": round(limit_seconds / figures["run_seconds"], 3),
         "goal": GOAL_SHARE,
         "schedule_seconds": round(schedule_seconds, 1),
+        "seconds_with_last_partial": round(limit_seconds, 1),
+        "shape": study.shape,
+        "store_size": study.testbed.store_size,
         "member_count": len(study.members),
         "output_bytes": study.output_bytes,
         "load_average": round(load),
     } | figures
 
 
+def measure_seed(name: str, options: argparse.Namespace, seed: int) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(options.directory or temporary_directory).resolve() / f"{name}-{seed}"
+        try:
+            figures = measure_study(name, seed, directory, options)
+        except RuntimeError as error:
+            figures = {"error": str(error)}
+    return {"study": name, "seed": seed} | figures
+
+
+def print_distribution(name: str, runs: list[dict[str, Any]]) -> None:
+    """A failed run counts as a share of 0."""
+    for key in "share_of_schedule", "share_with_last_partial":
+        worst, decile, median = numpy.quantile([run.get(key, 0) for run in runs], [0, 0.1, 0.5])
+        print(
+            f"{name} {key}: median {median:.3f}, lowest decile {decile:.3f}, worst {worst:.3f}",
+            file=sys.stderr,
+        )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("studies", nargs="+", choices=list(GENERATORS))
+    parser.add_argument("studies", nargs="+", choices=list(STUDY_GENERATORS))
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument(
         "--scale", type=float, default=1, help="multiplies the rows and the times of the faults"
     )
     parser.add_argument(
-        "--store-share", type=float, default=1 / 3, help="of the output, in all stores together"
+        "--store-share", type=float, help="of the output, in all stores together; by default the study's own"
     )
     parser.add_argument(
         "--without", nargs="+", default=[], choices=["faults", "allocations", "store-limits", "predictors"]
@@ -144,17 +176,17 @@ def main() -> int:
     )
     parser.add_argument("--prefix", type=Path, default=Path(__file__).parents[2] / "build/stage")
     parser.add_argument("--directory", type=Path, help="keeps each run's files below this directory")
+    parser.add_argument("--job-count", type=int, default=1, help="runs that many seeds at once")
     options = parser.parse_args()
     exit_status = 0
     for name in options.studies:
-        for seed in options.seeds:
-            with tempfile.TemporaryDirectory() as temporary_directory:
-                directory = Path(options.directory or temporary_directory).resolve() / f"{name}-{seed}"
-                try:
-                    figures = measure_study(name, seed, directory, options)
-                except RuntimeError as error:
-                    figures, exit_status = {"error": str(error)}, 1
-            print(json.dumps({"study": name, "seed": seed} | figures), flush=True)
+        runs = []
+        with concurrent.futures.ProcessPoolExecutor(options.job_count) as executor:
+            for figures in executor.map(functools.partial(measure_seed, name, options), options.seeds):
+                print(json.dumps(figures), flush=True)
+                runs.append(figures)
+        print_distribution(name, runs)
+        exit_status |= any("error" in run for run in runs)
     return exit_status
 
 

@@ -1,5 +1,6 @@
 """Generates each benchmark study from a seed: its files, its testbed, and its expected results."""
 
+import collections
 import json
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +14,7 @@ from .sites import CORE_COUNT, HOST_COUNT, SITES, Fault, Testbed
 NOMINAL_SECONDS = 90  # About the list schedule's length at scale 1.
 MAXIMUM_MEMBER_SECONDS = 16
 STORM_COUNT, STORM_SIDE = 12, 128
+PARTIAL_BYTES_PER_CELL = 10
 THRESHOLDS = [0.125, 0.5, 1, 2]
 TEMPORARY_FILE, TEMPORARY_ARRAY = ["grid=grid.npy,store=temporary"], ["depth=grid.npy,store=temporary"]
 
@@ -33,7 +35,11 @@ class Study:
         self.grid_sides: dict[str, int] = {}
         # Returns the expected variables of each summary.
         self.summaries: dict[str, Callable[[], dict[str, numpy.ndarray]]] = {}
+        self.partial_sizes: dict[str, tuple[str, int]] = {}  # Each summary's stage, and its expected bytes.
         self.testbed = Testbed()
+        self.store_share = 1 / 3  # Of the output, in all stores together.
+        self.minimum_store_size = 0
+        self.shape: dict[str, Any] = {}  # What the generator has drawn, for the report.
         self.hides_durations = False
 
     @property
@@ -99,9 +105,35 @@ class Study:
         self.members.append(Member(stage, row, seconds, value, self.grid_sides[stage], dependencies, **needs))
         return self.members[-1]
 
+    def add_summary(self, name: str, field: str, **keys: Any) -> None:
+        self.add_table("summary", name=name, field=field, **keys)
+        stage = field.partition(".")[0]
+        self.partial_sizes[name] = stage, PARTIAL_BYTES_PER_CELL * self.grid_sides[stage] ** 2
+
+    def compute_transfer_seconds(self) -> dict[str, float]:
+        """Returns, by stage, the time in which a link carries one partial of each of its summaries."""
+        seconds: dict[str, float] = collections.defaultdict(float)
+        for stage, size in self.partial_sizes.values():
+            seconds[stage] += 8 * size / self.testbed.bits_per_second
+        return seconds
+
+    def add_largest(
+        self, name: str, field: str, groups: list[list[Member]], group_count: int, **keys: Any
+    ) -> None:
+        """Adds a summary of the first and tenth of the groups' maxima. `groups` omits the empty ones."""
+        ranks = [min(rank, group_count) for rank in (1, 10)]
+        self.add_summary(name, field, **keys, missing_as=0, statistics=[], largest=ranks)
+
+        def compute_variables() -> dict[str, numpy.ndarray]:
+            maxima = [numpy.max([member.compute_grid() for member in group], axis=0) for group in groups]
+            maxima += [numpy.zeros_like(maxima[0])] * (group_count - len(groups))
+            return {"largest": numpy.sort(maxima, axis=0)[[-rank for rank in ranks]]}
+
+        self.summaries[name] = compute_variables
+
     def add_statistics(self, name: str, field: str, members: list[Member]) -> None:
         """Adds a summary with all statistics and four thresholds, of a stage that skips no row."""
-        self.add_table("summary", name=name, field=field, exceedance=THRESHOLDS)
+        self.add_summary(name, field, exceedance=THRESHOLDS)
 
         def compute_variables() -> dict[str, numpy.ndarray]:
             side = members[0].grid_side
@@ -128,6 +160,11 @@ class Study:
             )
         self.testbed.faults.append(Fault("cut", "legacy", self.draw_fault_time(0.2, 0.6), 12))
 
+    def destroy_site(self, name: str) -> None:
+        """Replaces the site's faults by its erasure at about half time."""
+        destruction = Fault("site", name, self.draw_fault_time(0.4, 0.6))
+        self.testbed.faults = [fault for fault in self.testbed.faults if fault.site != name] + [destruction]
+
 
 def generate_selection(study: Study) -> None:
     """Four stages, with a selection in groups and return-period maps."""
@@ -152,9 +189,6 @@ def generate_selection(study: Study) -> None:
         "flood", count, "{flood}", 320, ["{runoff.grid}"], highest=highest, output_array=TEMPORARY_ARRAY
     )
     study.add_stage("loss", count, "{loss}", 0, ["{flood.depth}"])
-    ranks = [min(rank, year_count) for rank in (1, 10)]
-    options = {"maximum_by": "year", "missing_as": 0, "statistics": [], "largest": ranks}
-    study.add_table("summary", name="hazard", field="flood.depth", **options)
 
     spinups = [
         study.add_member("spinup", row, spinup_seconds[row], [key], []) for row, key in enumerate(basin_keys)
@@ -173,12 +207,7 @@ def generate_selection(study: Study) -> None:
             floods.append(study.add_member("flood", row, seconds["flood"][row], [runoff.sum_grid()], runoffs))
             study.add_member("loss", row, seconds["loss"][row], [floods[-1].sum_grid()], floods[-1:])
         annual_floods.append(floods)
-
-    def compute_variables() -> dict[str, numpy.ndarray]:
-        maxima = [numpy.max([flood.compute_grid() for flood in floods], axis=0) for floods in annual_floods]
-        return {"largest": numpy.sort(maxima, axis=0)[[-rank for rank in ranks]]}
-
-    study.summaries["hazard"] = compute_variables
+    study.add_largest("hazard", "flood.depth", annual_floods, year_count, maximum_by="year")
     study.add_faults()
 
 
@@ -257,8 +286,7 @@ def generate_groups(study: Study) -> None:
         )
     study.add_statistics("hazard", "total.depth", totals)
     study.add_faults()
-    destruction = Fault("site", "arm", study.draw_fault_time(0.4, 0.6))
-    study.testbed.faults = [fault for fault in study.testbed.faults if fault.site != "arm"] + [destruction]
+    study.destroy_site("arm")
 
 
 def generate_grids(study: Study) -> None:

@@ -1,7 +1,8 @@
 """The list schedule that knows every duration and fault, and transfers nothing.
 
 Members are taken by their longest path to the end, and inserted where they end first, also into earlier gaps.
-None starts where a fault or a time limit would end it. Summaries take no time.
+None starts where a fault or a time limit would end it. Summaries take no time, unless `transfer_seconds` has,
+by stage, the time that the last partials need from a remote site after a member has ended there.
 """
 
 import math
@@ -33,13 +34,16 @@ def find_gap(fits: numpy.ndarray, slot_count: int, node_count: int) -> tuple[int
     return (int(starts[0]), numpy.flatnonzero(can_start[:, starts[0]])[:node_count]) if starts.size else None
 
 
-def schedule_members(members: list[Member], testbed: Testbed, horizon_seconds: float) -> float:
+def schedule_members(
+    members: list[Member], testbed: Testbed, horizon_seconds: float, transfer_seconds: dict[str, float]
+) -> float:
     """Returns the makespan in seconds, or infinity if it exceeds `horizon_seconds`."""
     times = numpy.arange(SLOT_SECONDS / 2, horizon_seconds, SLOT_SECONDS)
     availability = {site: testbed.compute_availability(site, times).astype(numpy.int8) for site in SITES}
     free_cores = {site: availability[site] * CORE_COUNT for site in SITES}
     free_gpus = {site: availability[site] * site.gpu_count for site in SITES}
     end_slots: dict[Member, int] = {}
+    makespan = 0.0
     for member in members:
         ready_slot = max((end_slots[dependency] for dependency in member.dependencies), default=0)
         candidates = []
@@ -47,16 +51,25 @@ def schedule_members(members: list[Member], testbed: Testbed, horizon_seconds: f
             slot_count = round(member.seconds * site.slowdown / SLOT_SECONDS)
             fits = (free_cores[site] >= member.core_count) & (free_gpus[site] >= member.gpu_count)
             if gap := find_gap(fits[:, ready_slot:], slot_count, member.node_count):
-                candidates.append((ready_slot + gap[0] + slot_count, ready_slot + gap[0], site, gap[1]))
+                end_slot = ready_slot + gap[0] + slot_count
+                saved_time = end_slot * SLOT_SECONDS + (site != SITES[0]) * transfer_seconds.get(
+                    member.stage, 0
+                )
+                candidates.append((saved_time, end_slot, ready_slot + gap[0], site, gap[1]))
         if not candidates:
             return math.inf
-        end_slots[member], start_slot, site, hosts = min(candidates, key=lambda candidate: candidate[0])
+        saved_time, end_slots[member], start_slot, site, hosts = min(
+            candidates, key=lambda candidate: candidate[0]
+        )
+        makespan = max(makespan, saved_time)
         free_cores[site][hosts, start_slot : end_slots[member]] -= member.core_count
         free_gpus[site][hosts, start_slot : end_slots[member]] -= member.gpu_count
-    return max(end_slots.values()) * SLOT_SECONDS
+    return makespan
 
 
-def compute_makespan(members: list[Member], testbed: Testbed) -> float:
+def compute_makespan(
+    members: list[Member], testbed: Testbed, transfer_seconds: dict[str, float] | None = None
+) -> float:
     """Returns the better of two schedules, with paths in seconds and in core seconds."""
     orders = [
         sort_by_path_length(members, lambda member: member.seconds),
@@ -64,4 +77,4 @@ def compute_makespan(members: list[Member], testbed: Testbed) -> float:
     ]
     core_seconds = sum(member.seconds * member.total_core_count for member in members)
     horizon_seconds = 60 + core_seconds / (HOST_COUNT * CORE_COUNT)
-    return min(schedule_members(order, testbed, horizon_seconds) for order in orders)
+    return min(schedule_members(order, testbed, horizon_seconds, transfer_seconds or {}) for order in orders)

@@ -5,18 +5,18 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from .generators import Study
+from .generators import PARTIAL_BYTES_PER_CELL, Study
 from .sites import CORE_COUNT, HOST_COUNT, QUEUE_SECONDS, SITES, TIME_LIMIT_SECONDS
 from .trace_figures import compute_trace_figures
 
 LINK_DELAY_SECONDS, NEVER = 0.08, 1e9
-PARTIAL_BYTES_PER_CELL = 10
 
 
 def format_model(study: Study) -> str:
     testbed = study.testbed
     partial_size = PARTIAL_BYTES_PER_CELL * max(study.grid_sides.values()) ** 2
     lines = [f"sizes {testbed.store_size or 2**40} {partial_size}"]
+    lines += [f"partial {name} {size}" for name, (_, size) in study.partial_sizes.items()]
     for site in SITES:
         host = f"{CORE_COUNT} {site.gpu_count} {site.slowdown}"
         lines.append(f"site {site.name} {HOST_COUNT * CORE_COUNT} {host} {site.hosts_per_allocation}")

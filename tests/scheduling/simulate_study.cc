@@ -25,6 +25,10 @@ ModelFile ReadModelFile(std::istream& input) {
   for (std::string keyword; input >> keyword;) {
     if (keyword == "sizes") {
       input >> shape.store_size >> shape.partial_size;
+    } else if (keyword == "partial") {
+      std::string name;
+      input >> name;
+      input >> shape.summary_partial_sizes[name];
     } else if (keyword == "site") {
       SiteShape& site = shape.sites.emplace_back();
       input >> file.site_names.emplace_back() >> site.worker_count >> site.host_size.core_count >>

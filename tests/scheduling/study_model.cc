@@ -1,5 +1,7 @@
 #include "study_model.h"
 
+#include "study/folds/study_folds.h"
+
 namespace metacomm::scheduling {
 namespace {
 
@@ -27,6 +29,13 @@ StudyModel::StudyModel(const StudyDefinition& study, StudyShape shape)
       adapter_(graph_, job_.job, job_.log, job_.scheduler(), job_.events.now()) {
   for (const StageDefinition& stage : study.stages)
     resource_options_.emplace_back(stage.job.resources, stage.job.definition.column_names);
+  const std::vector<FoldedSummary> summaries = DescribeFoldedSummaries(study);
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const auto size =
+        shape_.summary_partial_sizes.find(study.summaries[ListFoldedSummaries(study)[index]].name);
+    partial_sizes_[summaries[index].key] =
+        size != shape_.summary_partial_sizes.end() ? size->second : shape_.partial_size;
+  }
   job_.log.addition_position = 1;
   planner_.FinishReplay(0);
   RunPeriodicStep();
@@ -61,16 +70,18 @@ ResultFacts StudyModel::DescribeResult(MemberId member, SiteIndex site) const {
   return facts;
 }
 
+// A maximum has a third of the bytes of all statistics.
+uint64_t StudyModel::GetPartialSize(const FoldPlan& plan) const {
+  return partial_sizes_.at(plan.summary_key) / (plan.kind == FoldPlan::Kind::kGroupMaximum ? 3 : 1);
+}
+
 void StudyModel::HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> site) {
   units.ForEach([&](uint64_t unit_id) {
     const std::optional<MemberId> member = planner_.FindMember(unit_id);
     if (!site) return planner_.HandleFailure(unit_id, "failed");
-    if (!member) {
-      // A maximum has a third of the bytes of all statistics.
-      const bool is_maximum =
-          planner_.summaries().folds().at(unit_id).plan.kind == FoldPlan::Kind::kGroupMaximum;
-      return planner_.HandleFoldResult(unit_id, {*site, shape_.partial_size / (is_maximum ? 3 : 1)});
-    }
+    if (!member)
+      return planner_.HandleFoldResult(
+          unit_id, {*site, GetPartialSize(planner_.summaries().folds().at(unit_id).plan)});
     ResultFacts facts = DescribeResult(*member, *site);
     facts.seconds = execution_seconds_.at({unit_id, *site});
     planner_.HandleResult(unit_id, facts);
@@ -107,6 +118,7 @@ Behaviour StudyModel::StartExecution(const Execution& execution) {
   };
   if (member) {
     graph_.ForEachRow(*member, [&](StageRowId row) {
+      if (planner_.members().GetRowVerdict(row) != Verdict::kPass) return;
       for (const FieldId field : graph_.GetNode(member->stage_index).stored_inputs)
         fetch_member(graph_.GetSource(row, field.stage_index));
     });
@@ -148,9 +160,9 @@ void StudyModel::RunStep() {
   if (!plan.withdrawn_units.empty()) job_.scheduler().HandleOutcomes(plan.withdrawn_units, std::nullopt);
   auto fold_plan = plan.record.fold_plans.begin();
   for (const PlannedUnit& unit : plan.record.units) {
-    const bool is_transfer =
-        unit.kind == PlannedUnit::Kind::kFold && fold_plan++->kind == FoldPlan::Kind::kTransfer;
-    job_.AddUnit({.input_size = 300, .result_size = is_transfer ? shape_.partial_size : 200});
+    const FoldPlan* fold = unit.kind == PlannedUnit::Kind::kFold ? &*fold_plan++ : nullptr;
+    const bool is_transfer = fold != nullptr && fold->kind == FoldPlan::Kind::kTransfer;
+    job_.AddUnit({.input_size = 300, .result_size = is_transfer ? GetPartialSize(*fold) : 200});
   }
   adapter_.ApplyPlacements(planner_.TakePlacements());
   job_.events.Schedule(kPlannerCommitTime + shape_.planner_delay, [this, count = planner_.unit_count()] {

@@ -20,6 +20,7 @@ struct StudyShape {
   std::map<MemberId, Member> members;       // Those that are not skipped.
   uint64_t store_size = uint64_t{1} << 40;  // At each site.
   uint64_t partial_size = 0;
+  std::map<std::string, uint64_t> summary_partial_sizes;  // By name; they replace partial_size.
   Duration reissue_timeout = 10s;
   Duration planner_delay{};  // Is added to the time of each step and commit, as on a slow master.
 };
@@ -44,6 +45,7 @@ class StudyModel {
 
  private:
   UnitClass ResolveClass(MemberId member) const;
+  uint64_t GetPartialSize(const FoldPlan& plan) const;
   void HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> site);
   ResultFacts DescribeResult(MemberId member, SiteIndex site) const;
   Behaviour StartExecution(const Execution& execution);
@@ -55,6 +57,7 @@ class StudyModel {
   const StudyGraph graph_;
   const StudyShape shape_;
   std::vector<ResourceOptions> resource_options_;  // By stage.
+  std::map<uint64_t, uint64_t> partial_sizes_;     // By FoldPlan::summary_key.
   StudyPlanner planner_;
   JobModel job_;
   SchedulerAdapter adapter_;

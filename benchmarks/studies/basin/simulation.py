@@ -9,7 +9,8 @@ import subprocess
 from pathlib import Path
 
 from ...lab.hosts import REBOOT_SECONDS
-from ..simulation import LINK_DELAY_SECONDS, PARTIAL_BYTES_PER_CELL
+from ..generators import PARTIAL_BYTES_PER_CELL
+from ..simulation import LINK_DELAY_SECONDS
 from ..sites import SITES
 from .definition import STAGES, Basin
 from .plan import FULL_HOST_COUNT, HOST_GIBIBYTES, LINK_BYTES_PER_SECOND
