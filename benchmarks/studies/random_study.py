@@ -18,6 +18,11 @@ MINIMUM_BITS_PER_SECOND = 2_000_000
 BASIN_COUNT, STATE_SIDE = 4, 256
 # The cores on each node and the nodes of a stage with mixed resources, and their probabilities.
 MEMBER_SIZES = {(1, 1): 0.6, (2, 1): 0.22, (CORE_COUNT, 1): 0.14, (CORE_COUNT, 2): 0.04}
+RESOURCE_OPTIONS: dict[str, dict[str, Any]] = {
+    "none": {},
+    "mixed": {"cores": "{cores}", "nodes": "{nodes}"},
+    "gpu": {"gpus": 1},
+}
 
 
 @dataclasses.dataclass
@@ -109,9 +114,7 @@ def add_row_stage(study: Study, stage: StageShape, columns: dict[str, Any], opti
             for candidates in split_groups(previous, columns).values()
             for member in sorted(candidates, key=lambda member: -member.value)[:count]
         }
-    options |= {"mixed": {"cores": "{cores}", "nodes": "{nodes}"}, "gpu": {"gpus": 1}}.get(
-        stage.resources, {}
-    )
+    options |= RESOURCE_OPTIONS[stage.resources]
     inputs = [f"{{{source.field}}}" for source in stage.sources]
     study.add_stage(stage.name, row_count, f"{{{stage.name}_seconds}}", stage.grid_side, inputs, **options)
     for row in sorted(deciders):
