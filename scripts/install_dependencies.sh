@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: scripts/install_dependencies.sh [build] [package] [portable] [test] [lint] [sanitize] [benchmark]    (default: build)
+# Usage: scripts/install_dependencies.sh [build] [cache] [package] [portable] [test] [lint] [sanitize] [benchmark]    (default: build)
 set -euo pipefail
 
 build_packages=(
@@ -181,6 +181,7 @@ packages=()
 for group in "${@:-build}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
+    cache) packages+=(ccache) ;;
     package) packages+=("${packaging_packages[@]}") ;;
     portable) packages+=("${portable_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
@@ -188,7 +189,7 @@ for group in "${@:-build}"; do
     sanitize) packages+=("${sanitizer_packages[@]}") ;;
     benchmark) packages+=("${benchmark_packages[@]}") ;;
     *)
-      echo "Unknown group '$group'; expected build, package, portable, test, lint, sanitize or benchmark." >&2
+      echo "Unknown group '$group'; expected build, cache, package, portable, test, lint, sanitize or benchmark." >&2
       exit 2
       ;;
   esac

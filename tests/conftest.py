@@ -22,6 +22,11 @@ from launcher_support import port_reservations
 
 REPORTED_LOG_SIZE = 4000
 
+# With LANG, every process opens the files of 12 locale categories, and the observer stops it for each
+# (journal/build-time.md). The other categories of C.UTF-8 equal those of the default locale.
+os.environ.pop("LANG", None)
+os.environ["LC_CTYPE"] = "C.utf8"
+
 # A shell starts a background job with SIGINT ignored, which the programs under test would inherit.
 # A pytest worker inherits the default from its controller, and may run the tests on another thread.
 if threading.current_thread() is threading.main_thread():

@@ -3,7 +3,7 @@
 A script exits with 0 (pass), 1 (failure) or 2 (set-up error). The line "# Expected failure: open" marks a bug
 that is not fixed: the script must then report a failure. With "# Expected failure: race", it may also pass.
 
-A script has changed if it differs from the merge base of HEAD and METACOMM_BASE_COMMIT (default: main).
+A script has changed if it is untracked or differs from METACOMM_BASE_COMMIT (default: HEAD).
 """
 
 import os
@@ -95,10 +95,10 @@ def get_failure_mark(script):
 @pytest.fixture(scope="session")
 def changed_scripts():
     """Outside a git repository, no script counts as changed."""
-    base_commit = os.environ.get("METACOMM_BASE_COMMIT", "main")
+    base_commit = os.environ.get("METACOMM_BASE_COMMIT", "HEAD")
     names = []
     for arguments in (
-        ["diff", "--name-only", "--relative", "--merge-base", base_commit],
+        ["diff", "--name-only", "--relative", base_commit],
         ["ls-files", "--others"],
     ):
         names += subprocess.run(["git", *arguments], cwd=BUGS_DIRECTORY, capture_output=True).stdout.split()
