@@ -62,6 +62,12 @@ def fail_valid_unit(history):
     find_saved_read(history).status = UNIT_FAILED
 
 
+def repeat_last_attempt(history):
+    unit = find_event(history, "input", is_poison=1).unit
+    add_copy(history, history.group_by("unit", "crash", "error")[unit][-1])
+    history.events = [event for event in history.events if event.kind != "fault"]
+
+
 def remove_failed_attempts(history):
     history.events = [event for event in history.events if event.kind not in ("crash", "error")]
 
@@ -203,6 +209,7 @@ ENSEMBLE_CASES = [
     (refuse_exact_result, ensemble_checks.check_refusals),
     (deliver_wide_input_to_narrow_site, ensemble_checks.check_refusals),
     (fail_valid_unit, ensemble_checks.check_failures),
+    (repeat_last_attempt, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
     (issue_two_canaries_after_one_failure, ensemble_checks.check_resumption),
     (run_canary_on_healthy_worker, ensemble_checks.check_resumption),

@@ -87,7 +87,7 @@ def resume_job(workspace, compile_program):
 
 def test_results_of_an_unfinished_audit_are_not_saved(workspace, resume_job):
     # The audit would take 100 s.
-    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", CHANGED_UNIT="5000")
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", CHANGED_UNIT="1500")
     site_log = job.output_directory / "logs/home.log"
     wait_until(lambda: "changed input" in site_log.read_text(), description="an execution during the audit")
     job.wait_for_status(lambda status: "earlier inputs" in status["message"])
@@ -111,7 +111,7 @@ def test_inputs_that_were_leased_during_an_audit_get_their_hashes(workspace, res
 
 def test_refusal_discards_the_failures_of_changed_inputs(resume_job):
     # The audit would take 100 s.
-    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", FAILING_UNIT="5000")
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", FAILING_UNIT="1500")
     site_log = job.output_directory / "logs/home.log"
     wait_until(lambda: site_log.read_text().count("failed attempt") >= 3, description="the last attempt")
     for _ in range(20):

@@ -126,6 +126,14 @@ def check_refusals(history):
             yield f"{event} is wrong for the ABI of its site; the saved result is {read}"
 
 
+def count_copies_of_last_attempt(attempts, max_attempts):
+    """A late last attempt is copied to other sites, once to each, until the master knows of its failure."""
+    if len(attempts) <= max_attempts:
+        return 0
+    last, *copies = attempts[max_attempts - 1 :]
+    return len({copy.site for copy in copies if copy.time < last.time + SETTLING_SECONDS} - {last.site})
+
+
 def check_failures(history):
     """Only a poison unit fails, after max_attempts executions plus those that faults hid from the master."""
     scenario, faults = history.get_last("scenario"), history.select("fault")
@@ -137,8 +145,9 @@ def check_failures(history):
     for unit in failed_units & poison_units:
         times = [event.time for event in attempts[unit]] or [0]
         fault_count = len(find_faults(faults, times[0] - SETTLING_SECONDS, times[-1]))
-        if not scenario.max_attempts <= len(attempts[unit]) <= scenario.max_attempts * (1 + fault_count):
-            yield f"unit {unit} failed after {len(attempts[unit])} attempts and {fault_count} faults"
+        count = len(attempts[unit]) - count_copies_of_last_attempt(attempts[unit], scenario.max_attempts)
+        if not scenario.max_attempts <= count <= scenario.max_attempts * (1 + fault_count):
+            yield f"unit {unit} failed after {count} attempts and {fault_count} faults"
 
 
 def is_canary(history, call):

@@ -28,7 +28,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   if (unit_id == read_variable("FAILING_UNIT", UINT64_MAX))
     return write(STDOUT_FILENO, "failed attempt\n", 15) != 0;
   *(long*)result = *(const long*)input;
-  return *(long*)result == 1005000 && write(STDOUT_FILENO, "changed input\n", 14) != 14;
+  return *(long*)result == 1001500 && write(STDOUT_FILENO, "changed input\n", 14) != 14;
 }
 
 int main(int argument_count, char** arguments) {
