@@ -62,10 +62,16 @@ def fail_valid_unit(history):
     find_saved_read(history).status = UNIT_FAILED
 
 
-def repeat_last_attempt(history):
+def repeat_last_attempt(history, **members):
     unit = find_event(history, "input", is_poison=1).unit
-    add_copy(history, history.group_by("unit", "crash", "error")[unit][-1])
+    add_copy(history, history.group_by("unit", "crash", "error")[unit][-1], **members)
     history.events = [event for event in history.events if event.kind != "fault"]
+
+
+def repeat_last_attempt_at_other_site_without_lease(history):
+    repeat_last_attempt(history, site="other")
+    inputs = history.group_by("unit", "input")[find_event(history, "input", is_poison=1).unit]
+    history.events = [event for event in history.events if event not in inputs[1:]]
 
 
 def remove_failed_attempts(history):
@@ -210,6 +216,7 @@ ENSEMBLE_CASES = [
     (deliver_wide_input_to_narrow_site, ensemble_checks.check_refusals),
     (fail_valid_unit, ensemble_checks.check_failures),
     (repeat_last_attempt, ensemble_checks.check_failures),
+    (repeat_last_attempt_at_other_site_without_lease, ensemble_checks.check_failures),
     (issue_saved_unit_after_restart, ensemble_checks.check_resumption),
     (issue_two_canaries_after_one_failure, ensemble_checks.check_resumption),
     (run_canary_on_healthy_worker, ensemble_checks.check_resumption),

@@ -126,12 +126,15 @@ def check_refusals(history):
             yield f"{event} is wrong for the ABI of its site; the saved result is {read}"
 
 
-def count_copies_of_last_attempt(attempts, max_attempts):
-    """A late last attempt is copied to other sites, once to each, until the master knows of its failure."""
+def count_copies_of_last_attempt(attempts, max_attempts, inputs):
+    """A late last attempt is copied to other sites, once to each, until the master hears of its failure."""
     if len(attempts) <= max_attempts:
         return 0
     last, *copies = attempts[max_attempts - 1 :]
-    return len({copy.site for copy in copies if copy.time < last.time + SETTLING_SECONDS} - {last.site})
+    previous_time = attempts[max_attempts - 2].time
+    lease_count = sum(previous_time < event.time < last.time + SETTLING_SECONDS for event in inputs)
+    sites = {copy.site for copy in copies if copy.time < last.time + SETTLING_SECONDS} - {last.site}
+    return min(len(sites), max(lease_count - 1, 0))
 
 
 def check_failures(history):
@@ -142,10 +145,13 @@ def check_failures(history):
     if failed_units != poison_units:
         yield f"the failed units {failed_units} are not the poison units {poison_units}"
     attempts = history.group_by("unit", "crash", "error")
+    inputs = history.group_by("unit", "input")
     for unit in failed_units & poison_units:
         times = [event.time for event in attempts[unit]] or [0]
         fault_count = len(find_faults(faults, times[0] - SETTLING_SECONDS, times[-1]))
-        count = len(attempts[unit]) - count_copies_of_last_attempt(attempts[unit], scenario.max_attempts)
+        count = len(attempts[unit]) - count_copies_of_last_attempt(
+            attempts[unit], scenario.max_attempts, inputs[unit]
+        )
         if not scenario.max_attempts <= count <= scenario.max_attempts * (1 + fault_count):
             yield f"unit {unit} failed after {count} attempts and {fault_count} faults"
 

@@ -129,6 +129,7 @@ void FileMirror::UpdateInventory() {
         scanned_inventory_.file_digests.erase(name);
       }
     }
+    scanned_inventory_.has_log = GetLogDirectory(directory_).OpenCommitFile(OpenMode::kRead) != nullptr;
     if (UpdateStamp(Path(kResultLogDirectory) / "steering", inventory_stamps_))
       scanned_inventory_.steering = GetLogDirectory(directory_).ReadCommittedSteering();
   } catch (const Error&) {

@@ -35,6 +35,8 @@ class FileMirror {
   void ForgetCommand() { received_command_.clear(); }
   // As of the latest scan: the files that define the job, and what the holder's process knows to be
   // committed.
+  // False if the latest scan has found the log absent.
+  bool has_log() const { return inventory_.has_log; }
   const FileDigests& file_digests() const { return inventory_.file_digests; }
   const SteeringState& committed_steering() const { return inventory_.steering; }
   // Whether `metacomm run` had the directory at the latest scan.
@@ -54,6 +56,7 @@ class FileMirror {
   struct Inventory {
     FileDigests file_digests;
     SteeringState steering;
+    bool has_log = true;
   };
 
   void ReadChangedFiles(bool is_master);

@@ -478,7 +478,7 @@ void Leadership::AdvanceTime(TimePoint now) {
 
   if (is_master_) UpdateOwnMaster();
   FollowMasters();
-  own_.is_current = current_time_ && time - *current_time_ < timeout_ && own_.synced_position > 0;
+  own_.is_current = has_log_ && current_time_ && time - *current_time_ < timeout_ && own_.synced_position > 0;
   own_.has_timed_out = time - master_time_ >= timeout_ && !outcome_;
   own_.has_site_timed_out = own_.has_timed_out && (time - serving_time_ >= site_rules_.timeout ||
                                                    IsDrained(own_.last_master_index));

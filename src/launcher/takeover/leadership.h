@@ -127,6 +127,8 @@ class Leadership {
   void SetAppendedTableDigest(uint64_t digest) { own_.appended_table_digest = digest; }
   void SetIneligibility(std::string ineligibility) { ineligibility_ = std::move(ineligibility); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
+  // The process notices the removal of its log later than the agent.
+  void SetLogPresent(bool has_log) { has_log_ = has_log; }
   void SetSyncDuration(Duration duration) { own_.sync_duration = duration; }
   void SetNeedsOriginSite() { own_.needs_origin_site = true; }
   void SetDrainedSites(std::set<SiteIndex> sites) { drained_sites_ = std::move(sites); }
@@ -236,6 +238,7 @@ class Leadership {
   Duration start_timeout_{};
   uint8_t commit_count_ = 0;
   bool has_committed_ = false;  // Since the last call of AdvanceTime.
+  bool has_log_ = true;
   bool is_finished_ = false;
   bool is_master_ = false;
   bool was_elected_ = false;

@@ -246,6 +246,15 @@ TEST_F(LeadershipTest, HolderIsCurrentOnlyWhileItKeepsUp) {
   EXPECT_TRUE(holders_[1].leadership->report().is_current);
 }
 
+TEST_F(LeadershipTest, HolderIsNotCurrentWhileItsLogIsAbsent) {
+  RunFor(kTimeout);
+  for (const bool has_log : {false, true}) {
+    holders_[1].leadership->SetLogPresent(has_log);
+    RunFor(Leadership::kReportInterval);
+    EXPECT_EQ(holders_[1].leadership->report().is_current, has_log);
+  }
+}
+
 TEST_F(LeadershipTest, MasterIsNotCurrentWhileItCannotBeginTheEpochOfTheEnd) {
   RunFor(kTimeout);
   EXPECT_TRUE(holders_[0].leadership->report().is_current);

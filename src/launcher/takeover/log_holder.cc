@@ -265,6 +265,7 @@ void LogHolder::UpdateState() {
   const uint8_t commit_count = has_master ? record_->GetHeartbeatCount() : 0;
   leadership_.SetProcessState(memory_, commit_count, commit_count != 0 && record_->IsFinished());
   if (const std::optional<RunEnd>& end = mirror_.committed_steering().end) leadership_.SetCommittedEnd(*end);
+  leadership_.SetLogPresent(mirror_.has_log());
   leadership_.SetSyncDuration(record_ != nullptr ? record_->GetSyncDuration() : 0s);
   if (has_master && record_->NeedsOriginSite()) leadership_.SetNeedsOriginSite();
   leadership_.AdvanceTime(GetMonotonicTime());
@@ -439,7 +440,8 @@ void LogHolder::WriteStatus() {
 
 void LogHolder::HandleTimer() {
   network_.HandleTimer();
-  if (mirror_.file_digests().size() < leadership_.report().file_digests.size()) RequestFilesAgain();
+  const bool has_lost_files = mirror_.file_digests().size() < leadership_.report().file_digests.size();
+  if (has_lost_files) RequestFilesAgain();
   known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
   leadership_.SetFileDigests(mirror_.file_digests());
   if (leadership_.FindMaster() == nullptr) input_mirror_.AbandonRequest();
@@ -464,7 +466,7 @@ void LogHolder::HandleTimer() {
   if (leadership_.report().phase == HolderPhase::kStopping) return;
   CommitFileDigests();
   if (is_status_due && is_master) ConfirmAppendedTable();
-  if (is_status_due) WriteStatus();
+  if (is_status_due || has_lost_files) WriteStatus();
 }
 
 }  // namespace metacomm

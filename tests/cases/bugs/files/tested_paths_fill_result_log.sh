@@ -13,6 +13,7 @@ write_local_site 2
 run_job $hang_timeout --config sites.toml --table table.csv -- sh model.sh '{x}'
 require_success "the run"
 # file-writers is a preallocated table of a fixed size.
+[ -z "$(find out -name file-writers -size +2100k)" ] || report_failure "file-writers exceeds its 2 MiB"
 size_kb=$(du -sk --exclude=file-writers out | cut -f 1)
 ((size_kb < 2000)) && report_pass "the output directory has $size_kb kB"
 report_failure "the output directory of 100 empty results has $size_kb kB"

@@ -67,6 +67,7 @@ echo 200 > input
 start_node 1
 touch gate
 wait_until $hang_timeout has_outcome || report_failure "the job hangs: $(tail -qn 1 1.log 2.log)"
-grep -q '^result 100' 1.log && report_failure "rank 0 has received the result of the old input"
+# The mark covers only the hang, and a set-up error fails the test despite it.
+grep -q '^result 100' 1.log && report_setup_error "rank 0 has received the result of the old input"
 [ "${CONTROL:-0}" != 1 ] || grep -q '^result 200' 1.log || report_failure "no result: $(tail -n 1 1.log)"
 report_pass "rank 0 has no old result: $(tail -n 1 1.log)"

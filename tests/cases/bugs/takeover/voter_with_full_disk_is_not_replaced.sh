@@ -17,6 +17,8 @@ has_host_status 127.0.0.1 "{'index': 1, 'host': '$replica_host', 'role': 'voter'
 fill_disk() { while :; do cat /dev/zero >> disks/$replica_host/home/filler; sleep 0.05; done 2> /dev/null; }
 if [ -n "${CONTROL:-}" ]; then kill_host $replica_host; else fill_disk & fi
 sleep 8
+# The replica notices the full disk only once its log needs another block.
+wait_until $hang_timeout has_host_status 127.0.0.1 "status['takeover']['holders'][1]['role'] != 'voter'"
 wait_until 52 has_host_status 127.0.0.1 "status['takeover']['is_available']"
 roles=$(query_host_status 127.0.0.1 "[holder['role'] for holder in status['takeover']['holders']]")
 kill_host 127.0.0.1
