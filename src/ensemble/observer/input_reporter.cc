@@ -12,6 +12,8 @@ constexpr size_t kMaxProcessFileCount = 20'000;
 // About 30,000 files. A batch must fit into one grant of credit; later ones have the other files.
 constexpr size_t kMaxObservationSize = size_t{3} << 20;
 constexpr size_t kMaxAwaitedBatchCount = 16;
+// Of one batch. A site that is cut off has no saved batch for long.
+constexpr size_t kMaxUnsavedFileCount = 64;
 // This few data files are reported with every result. The master then knows which round of a Pool has used
 // which version, and it need not remember files for long.
 constexpr size_t kMaxRepeatedFileCount = 16;
@@ -77,12 +79,34 @@ void InputReporter::UpdateCommonInputs() {
     const uint64_t key = ComputeKey(file);
     const bool is_data = IsData(file);
     const uint64_t round = is_data && !repeats_data ? round_ : 0;
+    // A Pool's worker is replaced before it can carry a changed file into a later round.
+    if (repeats_unsaved_files_ && (is_data || file.kind == ObservedFile::Kind::kOutput)) {
+      const uint64_t path_key = ComputePathKey(file.path);
+      unsaved_files_.erase(path_key);
+      if (is_data && !logged_keys_.contains(key + round) && unsaved_files_.size() < kMaxProcessFileCount)
+        unsaved_files_[path_key] = {file, false, round};
+    }
     batch_files_.try_emplace(key, BatchFile{std::move(file), repeats_data && is_data, round});
   }
   attempt_files_.clear();
 }
 
+void InputReporter::AddUnsavedFiles() {
+  size_t file_count = 0;
+  for (auto entry = unsaved_files_.begin();
+       entry != unsaved_files_.end() && file_count < kMaxUnsavedFileCount;) {
+    const uint64_t key = ComputeKey(entry->second.file);
+    if (logged_keys_.contains(key + entry->second.round)) {
+      entry = unsaved_files_.erase(entry);
+    } else {
+      if (batch_files_.try_emplace(key, entry->second).second) ++file_count;
+      ++entry;
+    }
+  }
+}
+
 Bytes InputReporter::TakeObservation(uint64_t generation) {
+  AddUnsavedFiles();
   if (std::exchange(generation_, generation) != generation) {
     logged_keys_.clear();
     sent_keys_.clear();

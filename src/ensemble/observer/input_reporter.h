@@ -18,6 +18,9 @@ class InputReporter {
   // From now on, batches tell which inputs all attempts have read. `start_time` is that of the worker,
   // since the Unix epoch.
   void TrackCommonInputs(Duration start_time) { start_time_ = start_time; }
+  // The process may cache what a successful attempt has read, and the master ignores the files of a
+  // duplicate. So from now on, later batches repeat an attempt's data files until one that has them is saved.
+  void RepeatUnsavedFiles() { repeats_unsaved_files_ = true; }
   // The following attempts belong to this call of a Pool. Each call reports its data files again, since the
   // script may have changed another site's version.
   void SetRound(uint64_t round) { round_ = round; }
@@ -50,6 +53,7 @@ class InputReporter {
   };
 
   void UpdateCommonInputs();
+  void AddUnsavedFiles();
 
   std::vector<ObservedFile> attempt_files_;
   std::map<uint64_t, ObservedFile> process_files_;  // By their key, as are the next three.
@@ -58,6 +62,8 @@ class InputReporter {
   std::unordered_set<uint64_t> logged_keys_;
   std::vector<uint64_t> latest_keys_;
   std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
+  std::map<uint64_t, BatchFile> unsaved_files_;          // By ComputePathKey.
+  bool repeats_unsaved_files_ = false;
   uint64_t generation_ = 0, round_ = 0;
   std::string pending_admission_;
 

@@ -77,6 +77,29 @@ TEST_F(InputReporterTest, FilesThatExceedABatchFollowInLaterOnes) {
   EXPECT_EQ(CloseBatch({}).size(), files.size() - process_count);
 }
 
+TEST_F(InputReporterTest, LaterBatchesRepeatTheLatestVersionOfAnUnsavedFile) {
+  reporter_.RepeatUnsavedFiles();
+  EXPECT_THAT(CloseBatch({{Kind::kData, "gauge", 1}}), ElementsAre("gauge"));
+  EXPECT_THAT(CloseBatch({{Kind::kData, "rain", 1}}), ElementsAre("gauge", "rain"));
+  EXPECT_THAT(CloseBatch({{Kind::kData, "gauge", 2}}), ElementsAre("gauge", "rain"));
+  reporter_.HandleSavedBatches(RangeSet::Of(1));
+  EXPECT_THAT(CloseBatch({}), ElementsAre("gauge"));
+  reporter_.HandleSavedBatches(RangeSet::Of(3));
+  EXPECT_THAT(CloseBatch({}), IsEmpty());
+}
+
+TEST_F(InputReporterTest, ManyUnsavedFilesAreRepeatedInParts) {
+  reporter_.RepeatUnsavedFiles();
+  std::vector<ObservedFile> files(100);
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index] = {Kind::kData, std::to_string(index), 1};
+  EXPECT_EQ(CloseBatch(files).size(), files.size());
+  const size_t first_count = CloseBatch({}).size();
+  EXPECT_LT(first_count, files.size());
+  reporter_.HandleSavedBatches(RangeSet::Of(1));
+  EXPECT_EQ(CloseBatch({}).size(), files.size() - first_count);
+}
+
 TEST_F(InputReporterTest, FilesOfAFailedAttemptAreNotReported) {
   reporter_.SetAttemptFiles({{Kind::kData, "malformed", 1}});
   EXPECT_THAT(CloseBatch({}), IsEmpty());

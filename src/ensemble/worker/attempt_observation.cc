@@ -101,6 +101,7 @@ void AttemptObservation::ReportToNode(WorkerNode& node) {
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects || observer_.has_declared_side_effects()) node.RecordSideEffects();
+  if (!ensemble_.isolates_units) node.input_reporter().RepeatUnsavedFiles();
   node.input_reporter().SetRound(observer_.GetCodeRound());
   node.input_reporter().SetAttemptFiles(std::move(report_.files));
 }
