@@ -15,7 +15,7 @@ The observer followed only the descriptor that `open` had returned, in that thre
 
 A stop at each `ftruncate` slows Fortran models down, and a token for each append would let a copy displace the first execution.
 A seccomp filter is inherited as a descriptor is. So the observer makes a thread install a second filter, which stops at `ftruncate`,
-before its first open of a shared file with `O_APPEND` (`TruncationFilter`). That replaces the following of descriptors, and its bound.
+before its first open of a shared file with `O_APPEND` (`AddedFilters`). That replaces the following of descriptors, and its bound.
 On PowerPC, ARM and kernels before 4.14, the first filter stops at `ftruncate`, because the injection has not been tried there.
 
 ## Cost

@@ -18,7 +18,8 @@ tracer.cc ContinueTracee: has_signal_descriptor stops each call twice, without t
 
 ## Fix
 
-The filter stops only at a `read` of 128 bytes, the size of one signal.
+The filter stops only at a `read` of 128 bytes, the size of one signal. The fix for reads of several signals brought the stops back, and CI
+found that. Now such a process gets a further filter for that descriptor alone ([observer-stops.md](../../observer-stops.md)).
 
 ## Cost
 

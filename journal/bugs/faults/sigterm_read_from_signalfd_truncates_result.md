@@ -23,5 +23,5 @@ the signal from the buffer.
 
 ## Cost
 
-One stop for each such read, as dash makes for `$(...)`. A program that reads several signals with one call is not
-covered: stopping at all of its calls was tried, and made it over ten times slower.
+One stop for each such read, as dash makes for `$(...)`. For several signals in one call, see
+faults/sigterm_read_in_batch_from_signalfd_truncates_result.

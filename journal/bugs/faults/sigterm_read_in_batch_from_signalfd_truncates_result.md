@@ -13,8 +13,10 @@ The filter stops only at a read of 128 bytes.
 
 ## Fix
 
-A process that creates a `signalfd` for a termination or warning signal stops at every call.
+A process that creates a `signalfd` for a termination or warning signal gets a further filter, which stops it when it reads or
+duplicates that descriptor. `sigterm_read_from_duplicated_signalfd_truncates_result.sh` tests a duplicate.
 
 ## Cost
 
-Two stops for each system call of such a process.
+Its descendants inherit the filter, and stop once at each read of that descriptor's number. Without x86-64 and Linux 5.9, two stops for
+each system call of the process.

@@ -75,7 +75,7 @@ std::set<std::string> ListOpenOrMappedFiles(pid_t pid) {
   std::set<std::string> paths;
   std::error_code error;
   for (const auto& link : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid), error))
-    paths.insert(std::filesystem::read_symlink(link, error));
+    paths.insert(ReadLinkTarget(link.path()));
   std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
   for (std::string line; std::getline(mappings, line);) {
     if (const size_t offset = line.find('/'); offset != std::string::npos) paths.insert(line.substr(offset));

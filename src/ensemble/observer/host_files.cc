@@ -293,6 +293,13 @@ std::optional<WriterMark> HostFiles::UpdateMark(const std::string& resolved_path
   return previous;
 }
 
+std::set<std::string> HostFiles::SelectOpenPaths(pid_t process_id, std::set<std::string> paths) {
+  const std::set<std::string> open_files = ListOpenOrMappedFiles(process_id);
+  std::erase_if(paths,
+                [&](const std::string& path) { return !open_files.contains(ResolvePath(path, true)); });
+  return paths;
+}
+
 void HostFiles::ReserveMarkSpace() const {
   if (const FileDescriptor table = OpenTable(marks_path_))
     fallocate(table.get(), 0, 0, kSlotCount * sizeof(Slot));

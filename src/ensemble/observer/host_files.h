@@ -36,6 +36,8 @@ class HostFiles : public FileEnvironment {
     return journal_.ContainsPath(resolved_path, is_shared);
   }
 
+  // Returns those of `paths` whose files the process has open or mapped.
+  std::set<std::string> SelectOpenPaths(pid_t process_id, std::set<std::string> paths);
   // Allocates the table of marks, so that it can be written when its file system is full.
   void ReserveMarkSpace() const;
   // Repeats the journal's failed writes. Returns the errno value with which a mark was lost since the

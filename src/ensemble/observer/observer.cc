@@ -313,6 +313,13 @@ bool Observer::HasChangedSeenFile() {
          Deserialize<bool>(SendRequest(Serialize(ObserverRequest{.checks_seen_files = true})));
 }
 
+// A traced rank would stop twice for each of its descriptors.
+std::set<std::string> Observer::SelectOpenPaths(std::set<std::string> paths) {
+  if (!is_active()) return host_files_->SelectOpenPaths(getpid(), std::move(paths));
+  return Deserialize<std::set<std::string>>(
+      SendRequest(Serialize(ObserverRequest{.candidate_paths = std::move(paths)})));
+}
+
 bool Observer::BeginModuleSearch() {
   const auto thread_id = static_cast<pid_t>(syscall(SYS_gettid));
   return is_active() && page_->searching_thread_id.exchange(thread_id) != thread_id;

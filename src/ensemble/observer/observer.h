@@ -71,6 +71,8 @@ class Observer {
   // See SeenFiles. HasChangedSeenFile costs no system call if the rank has seen none.
   void RecordSeenFiles();
   bool HasChangedSeenFile();
+  // Returns those of `paths`, which a report has had, whose files this process has open or mapped.
+  std::set<std::string> SelectOpenPaths(std::set<std::string> paths);
   // Until the end, the calling thread's paths are no seen files. Returns false if its search has begun
   // before.
   bool BeginModuleSearch();

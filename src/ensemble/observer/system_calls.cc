@@ -12,7 +12,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <climits>
 #include <csignal>
 #include <cstring>
@@ -35,9 +34,6 @@ constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437
 constexpr long kGetSystemCallRequest = 0x420e;
 constexpr long kQueryActionOperation = 2, kFilterMode = 2;
 constexpr uint32_t kSetOpenFileLock = 37, kWaitForOpenFileLock = 38;
-// In struct seccomp_data. The filter compares the low half of an argument.
-constexpr uint32_t kArchitectureOffset = 4;
-constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little ? 16 : 20;
 
 #ifdef SYS_fcntl64
 constexpr long kFcntlCall = SYS_fcntl64, kMmapCall = SYS_mmap2, kFtruncateCall = SYS_ftruncate64,
@@ -239,7 +235,7 @@ long GetSpeculationFlag() {
   return is_known ? kFlag : 0;
 }
 
-bool HasSeparateTruncationFilter() {
+bool CanAddFilters() {
 #ifdef __x86_64__
   return HasSeccompCall();
 #else
@@ -253,20 +249,21 @@ bool InstallSystemCallFilter(uint32_t architecture) {
     return sock_filter{BPF_JMP | BPF_JEQ, 0, count, value};
   };
   const auto finish = [](uint32_t action) { return sock_filter{BPF_RET, 0, 0, action}; };
-  std::vector<sock_filter> filter = {load(kArchitectureOffset),
+  std::vector<sock_filter> filter = {load(seccomp::kArchitectureOffset),
                                      {BPF_JMP | BPF_JEQ, 1, 0, architecture},
                                      finish(seccomp::kTraceAction),
                                      load(seccomp::kNumberOffset)};
   for (const FilteredCall& call : kFilteredCalls) {
-    if (call.operation == kTruncateDescriptor && HasSeparateTruncationFilter()) continue;
+    if (call.operation == kTruncateDescriptor && CanAddFilters()) continue;
     const auto number = static_cast<uint32_t>(call.number);
     if (const auto& condition = call.condition) {
-      filter.insert(filter.end(), {skip_unless(number, 4), load(kArgumentOffset + 8 * condition->first),
-                                   skip_unless(condition->second, 1), finish(seccomp::kTraceAction),
-                                   load(seccomp::kNumberOffset)});
+      filter.insert(
+          filter.end(),
+          {skip_unless(number, 4), load(seccomp::kArgumentOffset + 8 * condition->first),
+           skip_unless(condition->second, 1), finish(seccomp::kTraceAction), load(seccomp::kNumberOffset)});
     } else if (call.operation == kWrite) {
       filter.insert(filter.end(), {skip_unless(number, 4),
-                                   load(kArgumentOffset + 8 * 2),
+                                   load(seccomp::kArgumentOffset + 8 * 2),
                                    {BPF_JMP | BPF_JGT, 0, 1, PIPE_BUF},
                                    finish(seccomp::kTraceAction),
                                    load(seccomp::kNumberOffset)});
@@ -310,6 +307,12 @@ DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {
     default:
       return DescriptorUse::kNone;
   }
+}
+
+bool IsDuplication(const SystemCallStop& stop) {
+  return std::cmp_equal(stop.number_or_result, kFcntlCall)
+             ? stop.arguments[1] == F_DUPFD || stop.arguments[1] == F_DUPFD_CLOEXEC
+             : FindDescriptorUse(stop, static_cast<int>(stop.arguments[0])) == DescriptorUse::kDuplicate;
 }
 
 std::optional<FailedWrite> FindFailedWrite(const SystemCallStop& entry, const SystemCallStop& exit) {

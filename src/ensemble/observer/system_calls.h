@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -82,14 +83,17 @@ namespace seccomp {
 extern const long kCall;
 constexpr long kSetFilterOperation = 1, kAllThreadsFlag = 1;
 constexpr uint32_t kTraceAction = 0x7ff00000, kAllowAction = 0x7fff0000;
-constexpr uint32_t kNumberOffset = 0;  // In struct seccomp_data.
+// In struct seccomp_data. A filter compares the low half of an argument.
+constexpr uint32_t kNumberOffset = 0, kArchitectureOffset = 4;
+constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little ? 16 : 20;
 }  // namespace seccomp
 
 // For seccomp(2). Before Linux 5.16, a filter without it turns on a mitigation that slows all computation
 // down. It is 0 before Linux 4.17.
 long GetSpeculationFlag();
-// Whether InstallSystemCallFilter leaves kTruncateDescriptor to a TruncationFilter.
-bool HasSeparateTruncationFilter();
+// Whether the tracer can give a thread an AddedFilter. If so, InstallSystemCallFilter omits
+// kTruncateDescriptor.
+bool CanAddFilters();
 // Otherwise tracees must stop at every call.
 bool IsFilterSupported();
 // For the calling thread and its future descendants, which must all be traced from now on: without a tracer,
@@ -100,6 +104,8 @@ bool InstallSystemCallFilter(uint32_t architecture);
 // How a system call uses a descriptor.
 enum class DescriptorUse : uint8_t { kNone, kRead, kWrite, kMap, kDuplicate, kClose };
 DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
+// Whether the call returns a duplicate of its argument 0.
+bool IsDuplication(const SystemCallStop& stop);
 
 // A call that could not write all of its bytes, as for lack of space.
 struct FailedWrite {

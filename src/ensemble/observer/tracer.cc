@@ -25,6 +25,7 @@
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/added_filters.h"
 #include "ensemble/observer/append_redirection.h"
 #include "ensemble/observer/code_view.h"
 #include "ensemble/observer/copy_on_write.h"
@@ -38,7 +39,6 @@
 #include "ensemble/observer/srun_refusal.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer_process.h"
-#include "ensemble/observer/truncation_filter.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -55,6 +55,8 @@ constexpr int kMaxStepCount = 2000;
 constexpr size_t kMaxUnreportedFileCount = 200'000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
+constexpr AddedFilter kTruncationFilter{AddedFilter::Kind::kTruncation},
+    kWriteFilter{AddedFilter::Kind::kWrites};
 
 // A descriptor that can read and write a shared file. Its thread stops at every system call, until it has
 // done both or has closed it.
@@ -77,18 +79,28 @@ struct Tracee {
   // While it is in sigwait(3), which takes a signal without a stop.
   std::optional<uint64_t> signal_information_address;
   std::optional<uint64_t> signal_buffer_address;  // While it reads from a signalfd.
-  bool has_signal_descriptor = false;       // For a signal that may stop it. It then stops at every call.
+  std::set<int> signal_descriptors;               // Its process's signalfds for a signal that may stop it.
+  bool is_creating_signal_descriptor = false;
   bool runs_other_program = false;          // It or an ancestor has called exec.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::optional<std::string> tested_path;   // See FileRules::TakeUnconfirmedPath.
   std::map<int, FollowedDescriptor> descriptors;
-  TruncationFilter truncation_filter;
+  AddedFilters filters;
   // These three are for PrivateFiles. The paths are those of the running call.
   std::optional<std::string> created_path, old_output_path;
   std::map<int, std::string> old_output_descriptors;  // Until their first write.
   std::optional<MountTable> mounts;                   // Once any tracee has changed its mounts.
 };
+
+// The thread stops at every call until it has this filter.
+std::optional<AddedFilter> FindMissingSignalFilter(const Tracee& tracee) {
+  for (const int descriptor : tracee.signal_descriptors) {
+    const AddedFilter filter{AddedFilter::Kind::kSignalDescriptor, descriptor};
+    if (!tracee.filters.Contains(filter)) return filter;
+  }
+  return std::nullopt;
+}
 
 // Whether a stopped thread may be restricted to one processor until the tracer has continued it.
 enum class Binding : uint8_t { kNone, kAllowed, kVfork };
@@ -106,6 +118,10 @@ bool IsWarningSignal(int signal_number) {
 
 bool MapsForWriting(const SystemCallStop& stop) {
   return (stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0;
+}
+
+pid_t ReadProcessId(pid_t thread_id) {
+  return static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
 }
 
 // At the event of a fork. Returns 0 if the parent is gone.
@@ -285,17 +301,22 @@ class Tracer {
   }
 
   bool NeedsSteps(pid_t thread_id, const Tracee& tracee) const {
-    return tracee.is_forking || tracee.checks_writes || tracee.has_signal_descriptor || tracee.opening_path ||
+    return tracee.is_forking || tracee.checks_writes || tracee.checked_call ||
+           tracee.is_creating_signal_descriptor || FindMissingSignalFilter(tracee) || tracee.opening_path ||
            tracee.tested_path || !tracee.descriptors.empty() || tracee.interrupted_call.is_writing() ||
            tracee.redirection.is_active() || tracee.signal_information_address ||
            tracee.signal_buffer_address || tracee.created_path || tracee.old_output_path ||
-           !tracee.old_output_descriptors.empty() || tracee.truncation_filter.is_installing() ||
+           !tracee.old_output_descriptors.empty() || tracee.filters.is_installing() ||
            commit_gate_.NeedsSteps(thread_id);
+  }
+
+  bool LacksWriteFilter(const Tracee& tracee) const {
+    return checks_writes_ && !tracee.filters.Contains(kWriteFilter);
   }
 
   void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
     const bool is_stepping = NeedsSteps(thread_id, tracee) || (!has_filter_ && options_.is_rank_filtered) ||
-                             ((!has_filter_ || checks_writes_) && !IsRankThread(thread_id));
+                             ((!has_filter_ || LacksWriteFilter(tracee)) && !IsRankThread(thread_id));
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -329,7 +350,10 @@ class Tracer {
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
     auto [is_snapshot, paths, program_paths, shared_inodes, old_outputs, commit, fence_ending,
-          checks_seen_files, inherited_tokens] = Deserialize<ObserverRequest>(std::move(request));
+          checks_seen_files, inherited_tokens, candidate_paths] =
+        Deserialize<ObserverRequest>(std::move(request));
+    if (candidate_paths)
+      return Serialize(files_.SelectOpenPaths(options_.process_id, std::move(*candidate_paths)));
     if (checks_seen_files) return Serialize(seen_files_.HasChangedPath([this] { ContinueExemptCalls(); }));
     if (fence_ending) return Serialize(fence_.EndExecution(*fence_ending));
     if (commit) {
@@ -445,13 +469,11 @@ class Tracer {
       ExchangeChunk();
       return ContinueTracee(thread_id, tracee, 0);
     }
-    if (signal_number == kSystemCallSignal && tracee.truncation_filter.is_installing()) {
+    if (signal_number == kSystemCallSignal && tracee.filters.is_installing()) {
       tracee.is_in_call = false;
-      if (!tracee.truncation_filter.EndInstallation()) {
+      Tracee* main_thread = IsRankThread(thread_id) ? nullptr : FindMainThread(thread_id);
+      if (!tracee.filters.EndInstallation(main_thread != nullptr ? &main_thread->filters : nullptr))
         StopObserving(thread_id, "cannot take another system call filter");
-      } else if (Tracee* main_thread = IsRankThread(thread_id) ? nullptr : FindMainThread(thread_id)) {
-        main_thread->truncation_filter.RecordProcessCoverage();
-      }
       return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
@@ -460,11 +482,7 @@ class Tracer {
     if (event == kSeccompEvent || signal_number == kSystemCallSignal) {
       stop = event == kSeccompEvent ? ReadSystemCallStop(thread_id, Phase::kFilter)
                                     : ReadStep(thread_id, tracee);
-      if (event == kSeccompEvent && !tracee.truncation_filter.is_installed() &&
-          NeedsTruncationFilter(thread_id, stop)) {
-        tracee.truncation_filter.BeginInstallation(thread_id, !IsRankThread(thread_id));
-        return ContinueTracee(thread_id, tracee, 0);
-      }
+      if (BeginFilterInstallation(thread_id, tracee, stop)) return ContinueTracee(thread_id, tracee, 0);
       if (stop.architecture == page_.architecture && !IsAdmittedByFence(thread_id, tracee, stop))
         return static_cast<void>(tracee.parked_status = status);
     }
@@ -521,9 +539,10 @@ class Tracer {
         child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0) {
       Tracee& child = tracees_[child_id];
       child.max_processor_seconds = parent.max_processor_seconds;
-      child.has_signal_descriptor |= parent.has_signal_descriptor && !IsThreadOf(child_id, child_id);
+      if (!parent.signal_descriptors.empty() && !IsThreadOf(child_id, child_id))
+        child.signal_descriptors.insert(parent.signal_descriptors.begin(), parent.signal_descriptors.end());
       child.runs_other_program |= parent.runs_other_program;
-      child.truncation_filter.InheritFrom(parent.truncation_filter);
+      child.filters.InheritFrom(parent.filters);
     }
   }
 
@@ -554,8 +573,11 @@ class Tracer {
     tracee.interrupted_call.HandleCallEntry(stop);
     const bool is_foreign = stop.architecture != page_.architecture;
     if (is_foreign) StopObserving(thread_id, "is built for another word size");
-    const FilteredCall* call = is_foreign ? nullptr : FindFilteredCall(stop);
-    if (call == nullptr) return Binding::kNone;
+    const FilteredCall* call = FindFilteredCall(stop);
+    if (is_foreign) return Binding::kNone;
+    if (checks_writes_ && tracee.filters.Contains(kWriteFilter)) tracee.checked_call = stop;
+    FollowSignalDescriptorUse(thread_id, tracee, stop);
+    if (call == nullptr) return Binding::kAllowed;
     if (call->operation > Operation::kReadLink) {
       HandleProcessCall(thread_id, tracee, stop, *call);
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
@@ -612,8 +634,6 @@ class Tracer {
       case Operation::kWaitForSignal:
         tracee.signal_information_address = arguments[call.argument_index];
         return;
-      case Operation::kReadSignal:
-        return FollowSignalRead(thread_id, tracee, stop);
       case Operation::kCreateSignalDescriptor:
         return RecordSignalDescriptor(thread_id, tracee, arguments[call.argument_index]);
       case Operation::kSetParentDeathSignal:
@@ -635,23 +655,32 @@ class Tracer {
     }
   }
 
-  void FollowSignalRead(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
-    if (ReadDescriptorPath(thread_id, stop.arguments[0]) == "anon_inode:[signalfd]")
-      tracee.signal_buffer_address = stop.arguments[1];
+  void FollowSignalDescriptorUse(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
+    const bool is_read = stop.number_or_result == SYS_read;
+    if ((!is_read &&
+         !(IsDuplication(stop) && tracee.signal_descriptors.contains(static_cast<int>(stop.arguments[0])))) ||
+        ReadDescriptorPath(thread_id, stop.arguments[0]) != "anon_inode:[signalfd]")
+      return;
+    if (is_read) tracee.signal_buffer_address = stop.arguments[1];
+    tracee.is_creating_signal_descriptor = !is_read;
   }
 
   // The filter stops only at the read of one signal. The runtime's own processes report their signals.
-  void RecordSignalDescriptor(pid_t thread_id, const Tracee& tracee, uint64_t mask_address) {
+  void RecordSignalDescriptor(pid_t thread_id, Tracee& tracee, uint64_t mask_address) {
     sigset_t mask{};
     if ((!tracee.runs_other_program && !IsRankThread(thread_id)) ||
         !ReadTraceeMemory(thread_id, mask_address, &mask, NSIG / 8))
       return;
-    bool takes_outside_signal = false;
     for (int number = 1; number < SIGRTMIN; ++number)
-      takes_outside_signal |=
+      tracee.is_creating_signal_descriptor |=
           (IsTerminationSignal(number) || IsWarningSignal(number)) && sigismember(&mask, number) == 1;
-    for (auto& [id, other] : tracees_)
-      other.has_signal_descriptor |= takes_outside_signal && (id == thread_id || IsThreadOf(id, thread_id));
+  }
+
+  void AddSignalDescriptor(pid_t thread_id, int descriptor) {
+    const pid_t process_id = ReadProcessId(thread_id);
+    for (auto& [id, tracee] : tracees_) {
+      if (IsThreadOf(process_id, id)) tracee.signal_descriptors.insert(descriptor);
+    }
   }
 
   void HandleViewedPathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
@@ -700,7 +729,7 @@ class Tracer {
   // case does it hold a WAL_READ_LOCK.
   void RecordDatabaseLock(pid_t thread_id, const std::string& path, const struct flock& lock) {
     constexpr off_t kWriteLockOffset = 120, kFirstReadLockOffset = 123, kLastReadLockOffset = 127;
-    const std::pair key(path, ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
+    const std::pair key(path, ReadProcessId(thread_id));
     std::set<off_t>& offsets = database_read_locks_[key];
     if (lock.l_type == F_RDLCK && lock.l_start >= kFirstReadLockOffset && lock.l_start <= kLastReadLockOffset)
       offsets.insert(lock.l_start);
@@ -827,8 +856,7 @@ class Tracer {
     if (tracee.is_in_call) {
       tracee.interrupted_call.HandleCallEntry(stop);
       if (checks_writes_) tracee.checked_call = stop;
-      if (tracee.has_signal_descriptor && stop.number_or_result == SYS_read)
-        FollowSignalRead(thread_id, tracee, stop);
+      if (!tracee.signal_descriptors.empty()) FollowSignalDescriptorUse(thread_id, tracee, stop);
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
                     ? std::next(entry)
@@ -853,6 +881,8 @@ class Tracer {
         if (*address != 0) ReadTraceeMemory(thread_id, *address, &signal, sizeof signal);
         RecordSignal(thread_id, tracee, signal, *address != 0);
       }
+      if (std::exchange(tracee.is_creating_signal_descriptor, false) && result >= 0)
+        AddSignalDescriptor(thread_id, result);
       const std::optional<uint64_t> buffer_address = std::exchange(tracee.signal_buffer_address, {});
       signalfd_siginfo entry{};
       for (size_t offset = 0; buffer_address && std::cmp_less(offset, result) &&
@@ -885,18 +915,41 @@ class Tracer {
   // Whether the call opens a file for appending that another execution may use.
   bool NeedsTruncationFilter(pid_t thread_id, const SystemCallStop& stop) {
     const FilteredCall* call = stop.architecture == page_.architecture ? FindFilteredCall(stop) : nullptr;
-    if (!HasSeparateTruncationFilter() || call == nullptr ||
-        (ReadOpenFlags(thread_id, stop, *call).value_or(0) & O_APPEND) == 0)
-      return false;
+    if (call == nullptr || (ReadOpenFlags(thread_id, stop, *call).value_or(0) & O_APPEND) == 0) return false;
     const std::string path = FindHostPath(thread_id, ReadFirstPath(thread_id, stop, *call));
-    if (path.empty() || !rules_.FindOutputPath(path, true)) return false;
-    const Tracee* main_thread = FindMainThread(thread_id);
-    return main_thread == nullptr || !main_thread->truncation_filter.covers_process();
+    return !path.empty() && rules_.FindOutputPath(path, true);
+  }
+
+  std::optional<AddedFilter> FindMissingFilter(pid_t thread_id, const Tracee& tracee,
+                                               const SystemCallStop& stop) {
+    if (stop.phase == Phase::kFilter && !tracee.filters.Contains(kTruncationFilter) &&
+        NeedsTruncationFilter(thread_id, stop))
+      return kTruncationFilter;
+    if (stop.phase != Phase::kEntry || stop.architecture != page_.architecture ||
+        tracee.filters.refuses_optional_filters() || tracee.interrupted_call.is_writing())
+      return std::nullopt;
+    // A filter cannot be removed, and the runtime's own processes outlive the attempt.
+    if (LacksWriteFilter(tracee) && tracee.runs_other_program && !IsRankThread(thread_id))
+      return kWriteFilter;
+    return FindMissingSignalFilter(tracee);
+  }
+
+  // Returns whether the thread installs a filter instead of making its call.
+  bool BeginFilterInstallation(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
+    const std::optional<AddedFilter> filter =
+        CanAddFilters() ? FindMissingFilter(thread_id, tracee, stop) : std::nullopt;
+    if (!filter) return false;
+    if (const Tracee* main_thread = FindMainThread(thread_id))
+      tracee.filters.InheritFromProcess(main_thread->filters);
+    if (tracee.filters.Contains(*filter) ||
+        (*filter != kTruncationFilter && !tracee.filters.AcceptsOptionalFilter(thread_id)))
+      return false;
+    tracee.filters.BeginInstallation(thread_id, *filter, !IsRankThread(thread_id));
+    return true;
   }
 
   Tracee* FindMainThread(pid_t thread_id) {
-    const auto entry =
-        tracees_.find(static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10)));
+    const auto entry = tracees_.find(ReadProcessId(thread_id));
     return entry != tracees_.end() ? &entry->second : nullptr;
   }
 
@@ -962,7 +1015,7 @@ class Tracer {
     LoseDescriptors(tracee);
     tracee.mounts.reset();
     tracee.redirection = {};
-    tracee.has_signal_descriptor = false;
+    tracee.signal_descriptors.clear();
     tracee.runs_other_program = true;
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
@@ -1107,8 +1160,7 @@ class Tracer {
   std::set<FileVersion> abandoned_versions_;
   Duration termination_time_{};  // See AttemptSnapshot, also for the next.
   bool has_unobserved_process_ = false;
-  std::map<std::pair<std::string, uint64_t>, std::set<off_t>>
-      database_read_locks_;                              // By path and process id.
+  std::map<std::pair<std::string, pid_t>, std::set<off_t>> database_read_locks_;  // By path and process id.
   std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   std::optional<std::string> first_path_;                // See ReadFirstPath.

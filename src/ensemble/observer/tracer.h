@@ -87,8 +87,9 @@ struct ObserverRequest {
   std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
   bool checks_seen_files = false;           // Its reply is the value of SeenFiles::HasChangedPath.
   std::optional<std::map<std::string, uint32_t>> inherited_tokens;  // See FenceGuard::InheritTokens.
-  METACOMM_FIELDS(inherited_tokens, checks_seen_files, fence_ending, is_snapshot, paths, program_paths,
-                  shared_inodes, old_outputs, commit)
+  std::optional<std::set<std::string>> candidate_paths;             // See Observer::SelectOpenPaths.
+  METACOMM_FIELDS(candidate_paths, inherited_tokens, checks_seen_files, fence_ending, is_snapshot, paths,
+                  program_paths, shared_inodes, old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

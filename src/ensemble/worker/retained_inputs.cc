@@ -1,10 +1,7 @@
 #include "ensemble/worker/retained_inputs.h"
 
-#include <unistd.h>
-
 #include <utility>
 
-#include "base/system/process_status.h"
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/observer.h"
 
@@ -15,21 +12,30 @@ using Kind = ObservedFile::Kind;
 
 constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
 
+bool IsRetainable(const ObservedFile& file) {
+  return file.kind == Kind::kData && file.path.find("/lib/python") == std::string::npos;
+}
+
 }  // namespace
 
 void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   std::optional<std::set<std::string>> open_files;
   const auto is_open = [&](const std::string& path) {
-    if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
-    std::error_code error;
-    return open_files->contains(std::filesystem::canonical(path, error));
+    if (!open_files) {
+      std::set<std::string> paths = open_paths_;
+      for (const ObservedFile& file : files) {
+        if (IsRetainable(file)) paths.insert(file.path);
+      }
+      open_files = Observer::GetInstance().SelectOpenPaths(std::move(paths));
+    }
+    return open_files->contains(path);
   };
   for (const ObservedFile& file : files) {
     if (file.kind == Kind::kOutput) {
       open_paths_.erase(file.path);
       inputs_.erase(file.path);
     }
-    if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
+    if (!IsRetainable(file)) continue;
     if (const auto input = inputs_.find(file.path); input != inputs_.end()) {
       if (input->second.digest == file.digest) input->second.stamp = file.stamp;
     } else {
