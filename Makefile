@@ -18,7 +18,7 @@ PYTEST := METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX
   $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --durations 10
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
+.PHONY: bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests exclusive-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -55,16 +55,19 @@ portable:
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
 
-test: unit-tests end-to-end-tests bug-cases
+test: unit-tests end-to-end-tests bug-cases exclusive-tests
 
 unit-tests: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 
 end-to-end-tests: build-tests build-cross
-	$(PYTEST)
+	$(PYTEST) -m 'not exclusive'
 
 bug-cases: build-tests
-	$(PYTEST) --numprocesses $(CASE_WORKER_COUNT) tests/cases/test_bug_cases.py
+	$(PYTEST) --numprocesses $(CASE_WORKER_COUNT) -m 'not exclusive' tests/cases/test_bug_cases.py
+
+exclusive-tests: build-tests
+	$(PYTEST) --numprocesses 2 -m exclusive tests tests/cases/test_bug_cases.py
 
 build-s390x: dependencies
 	JOB_COUNT=$(JOB_COUNT) scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x

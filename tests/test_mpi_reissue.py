@@ -248,6 +248,7 @@ def test_last_answer_passes_if_it_is_constant_or_declared(start_job, form, table
     start_job("sends_total", "same_tags", form, CRASH_AFTER_OMITTED_TASKS, table=table).wait_for_exit(0)
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("table", [PERSISTENT | STATELESS, {}])
 def test_memory_does_not_grow_with_tasks_or_generations(start_job, table):
     start_job("many", "generations", table=table).wait_for_exit(0, 3 * DEFAULT_TIMEOUT)

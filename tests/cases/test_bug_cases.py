@@ -105,7 +105,12 @@ def changed_scripts():
     return {BUGS_DIRECTORY / os.fsdecode(name) for name in names}
 
 
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: f"{path.parent.name}/{path.stem}")
+def make_parameter(script):
+    marks = [pytest.mark.exclusive] if "\n# Exclusive\n" in script.read_text() else []
+    return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
+
+
+@pytest.mark.parametrize("script", list(map(make_parameter, SCRIPTS)))
 def test_case(script, public_directory, changed_scripts):
     verdict, line = run_case(script, public_directory)
     if verdict == "FAIL" or script in changed_scripts:

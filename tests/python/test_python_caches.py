@@ -121,6 +121,7 @@ def test_process_is_replaced_exactly_when_its_version_changes(workspace, run_scr
     """)
 
 
+@pytest.mark.exclusive
 def test_process_is_replaced_once_the_checks_of_its_files_outweigh_its_work(run_script):
     run_script("""
         def find_gauges(count):

@@ -2,6 +2,7 @@
 # A member starts 4,000 threads in turn, each of which appends a line to a log outside the scratch directory.
 # Expected: exit status 0, and 4,000 lines.
 # CONTROL=1 starts 40 threads.
+# Exclusive
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

@@ -2,6 +2,7 @@
 # A model opens a signalfd for SIGTERM, and makes 300,000 small writes.
 # Expected: the writes do not stop the model: it has fewer than 30,000 voluntary context switches.
 # CONTROL=1 has SIGUSR1 in the mask instead.
+# Exclusive
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

@@ -3,6 +3,7 @@
 # run, the user updates the parameter, and appends rows.
 # Expected: status 2.
 # CONTROL=1 has one worker.
+# Exclusive
 source "$(dirname "$0")/../../lib/serial.sh"
 command -v sqlite3 > /dev/null || report_setup_error "sqlite3 is not installed"
 

@@ -4,6 +4,7 @@
 # Expected: exit status 0 with all results, as in 0.3.0, which makes no copy.
 # CONTROL=1 has a smaller file system, of 550 MiB, on which the input becomes a symbolic link.
 [ -n "${HAS_MOUNT_NAMESPACE:-}" ] || HAS_MOUNT_NAMESPACE=1 exec unshare -Urm bash "$0"
+# Exclusive
 source "$(dirname "$0")/../../lib/common.sh"
 
 size=700m
