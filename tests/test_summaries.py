@@ -240,6 +240,30 @@ def test_retry_restores_the_values_that_the_last_partial_has_omitted(study, work
     study.check_job(study.run_job("--accept-changes"))
 
 
+def test_masters_summary_is_that_of_a_replay_and_is_written_again_when_it_is_outdated(study, workspace):
+    study.write_events(30)
+    study.write_study([EVENTS, YEARS])
+    workspace.write_configuration([{"name": "home", "workers": 3}])
+    output_directory = study.run_job().output_directory
+    index_path, path = output_directory / "summaries.index", output_directory / "summaries/years.nc"
+    index, bits, write_time = index_path.read_text(), read_bits(path), path.stat().st_mtime_ns
+    stamp, checksums = index.split("\n", 1)
+    assert stamp.startswith("/log ")
+
+    # As an earlier release has written it. The next master replays the log, and finds the same checksums.
+    index_path.write_text(checksums)
+    study.run_job()
+    assert (index_path.read_text(), path.stat().st_mtime_ns) == (index, write_time)
+
+    path.unlink()
+    study.run_job()
+    assert read_bits(path) == bits
+
+    study.write_events(30, delay=0.01)
+    study.check_job(study.run_job("--accept-changes"))
+    assert not index_path.read_text().startswith(stamp)
+
+
 def test_store_of_four_partials_suffices(study, workspace):
     study.write_events(60)
     study.write_study([EVENTS])

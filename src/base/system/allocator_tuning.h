@@ -23,4 +23,11 @@ inline void ShareFreedMemoryAmongThreads() {
 #endif
 }
 
+// Returns the free memory of all arenas to the kernel, before a phase that allocates in another thread.
+inline void ReleaseFreedMemory() {
+#ifdef __GLIBC__
+  malloc_trim(0);
+#endif
+}
+
 }  // namespace metacomm

@@ -78,11 +78,17 @@ class MasterProcess : private MasterResources, private MasterCore {
     std::unique_lock lock(loop.mutex());
     if (source_) source_->HandleEnd();
     std::optional<JobState> state;
-    while (!(state = CheckEnd()) || !store_->FinishCollection()) loop.RunOnce(lock, kStatusInterval);
-    if (!source_) return *state;
-    std::future<void> writer = std::async(std::launch::async, [this] { source_->WriteFinalFiles(); });
-    while (writer.wait_for(1ms) != std::future_status::ready) loop.RunOnce(lock, 10ms);
-    writer.get();
+    if (source_) {
+      while (!CheckEnd()) loop.RunOnce(lock, kStatusInterval);
+      // The stores delete their files meanwhile.
+      std::future<void> writer = std::async(std::launch::async, [this] { source_->WriteFinalFiles(); });
+      bool is_collected = false;
+      while (writer.wait_for(1ms) != std::future_status::ready || !is_collected) {
+        is_collected = store_->FinishCollection();
+        loop.RunOnce(lock, 10ms);
+      }
+      writer.get();
+    }
     while (!(state = CheckEnd()) || !store_->FinishCollection()) loop.RunOnce(lock, kStatusInterval);
     return *state;
   }

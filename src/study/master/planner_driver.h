@@ -58,6 +58,8 @@ class PlannerDriver {
   static std::string GetWithholdingReason(ByteView input);
 
   const StudyGraph& graph() const { return graph_; }
+  // Use it only after the last RunStep.
+  const StudyPlanner& planner() const { return planner_; }
 
  private:
   // Throws kInvalidArgument if an upstream field is no valid amount.

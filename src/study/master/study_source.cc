@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/system/allocator_tuning.h"
 #include "ensemble/master/run_stopped.h"
 #include "result_log/state/completeness.h"
 #include "store/master_store.h"
@@ -253,7 +254,8 @@ void StudySource::HandleEnd() {
 
 void StudySource::WriteFinalFiles() const {
   try {
-    WriteStudySummaries(master_.context.output_directory);
+    ReleaseFreedMemory();
+    WriteStudySummaries(master_.context.output_directory, driver_.planner(), step_position_);
   } catch (const Error& error) {
     throw RunStopped(JobState::kFailed, ErrorCode::kSystem, error.what());
   }

@@ -4,22 +4,38 @@
 #include "study/planner/study_log_reader.h"
 
 namespace metacomm {
+namespace {
 
-struct StudyState::Implementation {
-  Implementation(StudyDefinition definition, const ResultReader& reader) : study(std::move(definition)) {
+struct ReplayedStudy {
+  ReplayedStudy(StudyDefinition definition, const ResultReader& reader) : study(std::move(definition)) {
     StudyLogReader(reader.directory(), planner).ReplayLog(reader.state());
     planner.UpdateStates();
-    is_provisional = FindProvisionalMembers(planner);
   }
 
   const StudyDefinition study;
   const StudyGraph graph{study};
   StudyPlanner planner{graph};
-  MemberMask is_provisional;
+};
+
+}  // namespace
+
+struct StudyState::Implementation {
+  explicit Implementation(const StudyPlanner& master_planner) : planner(master_planner) {}
+  Implementation(const StudyDefinition& definition, const ResultReader& reader)
+      : replay(std::make_unique<ReplayedStudy>(definition, reader)), planner(replay->planner) {}
+
+  const std::unique_ptr<const ReplayedStudy> replay;  // Null in the master.
+  const StudyPlanner& planner;
+  const StudyGraph& graph = planner.graph();
+  const StudyDefinition& study = graph.study();
+  const MemberMask is_provisional = FindProvisionalMembers(planner);
 };
 
 StudyState::StudyState(const StudyDefinition& study, const ResultReader& reader)
     : implementation_(std::make_shared<Implementation>(study, reader)) {}
+
+StudyState::StudyState(const StudyPlanner& planner)
+    : implementation_(std::make_shared<Implementation>(planner)) {}
 
 RowState StudyState::GetRowState(MemberId member) const {
   using enum RowState;

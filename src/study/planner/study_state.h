@@ -16,6 +16,7 @@
 namespace metacomm {
 
 struct StudyDefinition;
+class StudyPlanner;
 
 enum class RowState : uint8_t {
   kWaiting,  // For an input, or for the other rows of its selection.
@@ -32,6 +33,8 @@ class StudyState {
   // Reads the log up to the view of `reader`, in the time of one pass over it. Each unit that this object
   // names as an outcome has that outcome in `reader`. Keeps no reference to its arguments.
   StudyState(const StudyDefinition& study, const ResultReader& reader);
+  // The state of a master's planner, which must outlive this object and no longer change.
+  explicit StudyState(const StudyPlanner& planner);
 
   RowState GetRowState(MemberId member) const;
   // Whether a skipped member may still run, because its condition or selection has read a provisional result.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "study/definition/stored_study.h"
+#include "study/planner/study_planner.h"
 
 namespace metacomm {
 
@@ -27,6 +28,13 @@ StudySnapshot::StudySnapshot(const ResultReader& reader, const std::string& outp
       reader_(reader),
       study_(LoadLoggedStudy(output_directory, reader.state().job->attributes)),
       state_(study_, reader_) {}
+
+StudySnapshot::StudySnapshot(const ResultReader& reader, const std::string& output_directory,
+                             const StudyPlanner& planner)
+    : output_directory_(output_directory),
+      reader_(reader),
+      study_(planner.graph().study()),
+      state_(planner) {}
 
 uint32_t StudySnapshot::GetStageIndex(const std::string& name) const {
   if (name.empty() && study_.stages.size() == 1) return 0;

@@ -16,6 +16,8 @@ class StudySnapshot {
   static std::unique_ptr<StudySnapshot> Open(const std::string& output_directory,
                                              const std::string& stage_name);
   StudySnapshot(const ResultReader& reader, const std::string& output_directory);
+  // Without a replay. `planner` is as in StudyState, and has every addition and outcome of `reader`.
+  StudySnapshot(const ResultReader& reader, const std::string& output_directory, const StudyPlanner& planner);
 
   // `name` may be empty if there is only one stage. Throws kInvalidArgument, which lists the stages.
   uint32_t GetStageIndex(const std::string& name) const;
