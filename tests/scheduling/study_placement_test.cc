@@ -132,6 +132,114 @@ TEST(StudyPlacementTest, OpenGroupsOfAReaderShrinkTowardsTheEnd) {
   EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
 }
 
+// The spin-ups end in turn. The first and the last have one row of each group, and the second has the rest.
+TEST(StudyPlacementTest, GroupsEndInTurnAfterALateJoinedMember) {
+  constexpr uint32_t kRowCount = 1200;
+  TwoStageStudy study = MakeTwoStageStudy({kRowCount, {1, 0}}, true, MakeStudySites({1}));
+  MemberTable basins({"basin"}), rows({"basin", "unused", "group"});
+  for (const char* basin : {"0", "1", "2"}) basins.AppendRow(std::array<std::string_view, 1>{basin});
+  study.shape.members = {{{0, 0}, {1}}, {{0, 1}, {2}}, {{0, 2}, {3}}};
+  study.shape.sites[0].worker_count = 64;
+  for (uint32_t index = 0; index < kRowCount; ++index) {
+    const std::string group = fmt::to_string(index / kStudyGroupSize);
+    rows.AppendRow(std::array<std::string_view, 3>{index % kStudyGroupSize == 0   ? "0"
+                                                   : index % kStudyGroupSize == 1 ? "2"
+                                                                                  : "1",
+                                                   "", group});
+    study.shape.members[{1, index}] = {1, 0, kStudyGridSize};
+    study.shape.members[{2, index / kStudyGroupSize}] = {0.5};
+  }
+  std::vector<StageDefinition>& stages = study.definition.stages;
+  stages.insert(stages.begin(), {.name = "spinup", .rows = basins, .fields = {{.name = "state"}}});
+  stages[0].job.members = basins;
+  stages[1].job.members = stages[1].rows = stages[2].rows = rows;
+  stages[1].references = {{.field = FieldId{0, 0}, .is_argument = true}};
+  stages[1].join_columns = {{0, "basin"}};
+  stages[2].references = {{.field = FieldId{1, 0}, .is_argument = true}};
+  IndexStudy(study.definition);
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.1 * study.ComputeWorkSeconds() + 6));
+  EXPECT_LT(model.peak_store_size(), kRowCount / 2 * kStudyGridSize);
+}
+
+// The column "second" has the GPUs of the first stage. Only the second site has any.
+TEST(StudyPlacementTest, GroupWithAGpuMemberRunsAtTheSiteWithGpus) {
+  std::vector<std::pair<double, double>> cells(3000, {1, 0});
+  for (size_t index = 5; index < cells.size(); index += 5 * kStudyGroupSize) cells[index].second = 1;
+  TwoStageStudy study = MakeTwoStageStudy(cells, true, MakeStudySites({1, 1, 1}));
+  study.shape.sites[1].host_size.gpu_count = 1;
+  study.definition.stages[0].job.definition.column_names = {"first", "second", "group"};
+  study.definition.stages[0].job.resources = {{"gpus", "{second}"}};
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
+  size_t split_count = 0;
+  for (uint32_t index = 5; index < cells.size(); index += 5 * kStudyGroupSize)
+    split_count += model.planner().members().GetMember({0, index - 1}).site != 1;
+  EXPECT_LT(split_count, 15);  // Of 60.
+}
+
+// One member of each group has a low priority, so all groups stay open until the end.
+TEST(StudyPlacementTest, IncompleteGroupsAreReducedBeforeTheirLastMembersEnd) {
+  constexpr uint32_t kRowCount = 2000;
+  std::vector<std::pair<double, double>> cells(kRowCount, {1, 1});
+  for (size_t index = 0; index < cells.size(); index += kStudyGroupSize) cells[index].second = 0;
+  TwoStageStudy study = MakeTwoStageStudy(cells, false, MakeStudySites({1}));
+  study.definition.stages.pop_back();
+  study.definition.stages[0].job.definition.column_names = {"first", "second", "group"};
+  study.definition.stages[0].job.resources = {{"priority", "{second}"}};
+  study.definition.summaries = {{.name = "hazard", .maximum_by_column = 2}};
+  study.shape.partial_size = 3 * kStudyGridSize;
+  study.shape.store_size = 4 * kRowCount * kStudyGridSize;
+  StudyModel model(study.definition, study.shape);
+  while (model.planner().members().CountMembers(0, MemberState::kCommitted) < kRowCount * 9 / 10)
+    ASSERT_FALSE(model.RunUntil(model.job().GetTime() + 0.1));
+  EXPECT_LT(model.planner().data().GetUsedSize(0), kRowCount / 2 * kStudyGridSize);
+  EXPECT_TRUE(model.RunUntil(1.1 * kRowCount / 16 + 6));
+}
+
+TEST(StudyPlacementTest, ForecastIsFittedAgainOnlyAfterADrift) {
+  const TwoStageStudy study = MakeTwoStageStudy({10, {1, 1}}, false, {});
+  const StudyGraph graph(study.definition);
+  const MemberTracker members(graph, [](MemberId) { return false; });
+  MemberForecaster forecaster(graph, members, [](MemberId) { return 1.0; });
+  const auto count_fits = [&](uint64_t sample_count, double seconds) {
+    size_t fit_count = 0;
+    for (uint64_t index = 0; index < sample_count; ++index) {
+      forecaster.AddSample({0, 0}, 0, seconds);
+      fit_count += forecaster.UpdateModels().size();
+    }
+    return fit_count;
+  };
+  count_fits(2000, 1);
+  EXPECT_EQ(count_fits(30'000, 1), 0);
+  EXPECT_GT(count_fits(500'000, 4), 0);
+  EXPECT_NEAR(forecaster.PredictSeconds({0, 0}), 3.8, 0.3);
+}
+
+TEST(StudyPlacementTest, EachStepAfterAFitPredictsAPartOfTheOpenUnits) {
+  constexpr uint32_t kRowCount = 20'000;
+  TwoStageStudy study = MakeTwoStageStudy({kRowCount, {1, 1}}, false, {});
+  study.definition.stages[0].fields[0].store = StageField::Store::kMaster;
+  const StudyGraph graph(study.definition);
+  StudyPlanner planner(graph);
+  planner.FinishReplay(0);
+  planner.SetSites({{PlannerSite::Contact::kReachable, 16}}, {});
+  planner.PlanUnits({});
+  planner.TakePlacements();
+  for (uint64_t unit_id = 0; unit_id < 20; ++unit_id)
+    planner.HandleResult(unit_id, {.fields = {{}}, .seconds = 1});
+  RangeSet predicted_units;
+  for (int step = 0; step < 10; ++step) {
+    planner.PlanUnits({});
+    const PlacementUpdate update = planner.TakePlacements();
+    RangeSet units;
+    for (const auto& [duration_class, class_units] : update.forecast.durations) units.Insert(class_units);
+    EXPECT_LT(units.size(), kRowCount / 4);
+    predicted_units.Insert(units);
+  }
+  EXPECT_EQ(predicted_units, RangeSet(20, kRowCount));
+}
+
 TEST(StudyPlacementTest, ShortMembersFillTheEndOfEachAllocation) {
   TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(3, 600), false, MakeStudySites({1}));
   study.shape.sites[0].allocation_seconds = 40;

@@ -78,10 +78,10 @@ class FoldPlanner::SummaryPlanner {
     forecast_.Update(ledger.outstanding_count(), shared_.now);
     ReleaseOverfullInputs();
     RangeSet groups = ledger.TakeChangedGroups();
-    const bool needs_space =
-        std::ranges::any_of(shared_.sites, [](const auto& entry) { return entry.second.is_nearly_full; });
+    const bool is_urgent =
+        std::ranges::any_of(shared_.sites, [&](const auto& entry) { return IsUrgent(entry.first); });
     // A group that has not changed may still have fields to reduce.
-    if ((needs_space || shared_.is_idle) && shared_.now >= next_scan_time_) {
+    if ((is_urgent || shared_.is_idle) && shared_.now >= next_scan_time_) {
       next_scan_time_ = shared_.now + 1s;
       for (const auto& [group_index, group] : ledger.open_groups()) groups.Insert(group_index);
     }
@@ -219,7 +219,16 @@ class FoldPlanner::SummaryPlanner {
     units.ForEach([&](uint64_t unit_id) { ledger.DiscardUnit(unit_id); });
   }
 
-  bool IsUrgent(SiteIndex site) const { return shared_.is_idle || shared_.sites[site].is_nearly_full; }
+  // Whether more fields wait for a fold than are still to come, and more than a batch. Otherwise the last
+  // members of all open groups would leave them to be folded after the study's end.
+  bool HasLateBacklog(SiteIndex site) const {
+    return ledger.waiting_count() > ledger.outstanding_count() &&
+           ledger.waiting_count() * member_size_ > GetBatchSize(site);
+  }
+
+  bool IsUrgent(SiteIndex site) const {
+    return shared_.is_idle || shared_.sites[site].is_nearly_full || HasLateBacklog(site);
+  }
 
   uint64_t GetBatchSize(SiteIndex site) const {
     return std::min(std::max(shared_.limits.batch_size, kAmortizingMemberCount * member_size_),

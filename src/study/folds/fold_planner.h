@@ -29,7 +29,7 @@ struct SummaryMember {
   // The rest is of kCommitted, and the digest also of kBlocked.
   bool has_data = true;  // False once the field is released or lost.
   SiteIndex site = 0;
-  uint64_t unit_id = 0;  // In the job.
+  uint32_t unit_id = 0;  // In the job.
   uint64_t digest = 0;   // Of the field, shortened. A repetition with the same one stays counted.
   uint64_t size = 0;     // Of the field in the store.
 };

@@ -195,8 +195,8 @@ class FoldSimulation {
       const UpstreamResult& result = results_[unit_id] = StoreMember(index, unit_id, site, stores_);
       member.reference = ListStoredFields(*result.type, result.bytes).at(0).reference;
       ++execution_count_;
-      return SetMember(
-          index, {SimulatedState::kCommitted, true, site, unit_id, member.reference.id.digest.low, 10'000});
+      return SetMember(index, {SimulatedState::kCommitted, true, site, static_cast<uint32_t>(unit_id),
+                               member.reference.id.digest.low, 10'000});
     }
     if (early_at_master_count_ == 0) early_at_master_count_ = GetProgress().at_master_count;
   }

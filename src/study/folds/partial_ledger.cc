@@ -27,7 +27,7 @@ uint64_t PartialLedger::ComputeMemberChecksum(const RangeSet& members) const {
     const double weight = summary_.weights.empty() ? 1 : summary_.weights[member_index];
     std::array<uint8_t, 32> bytes;
     StoreBigEndian(&bytes[0], member_index);
-    StoreBigEndian(&bytes[8], members_[member_index].member.digest);
+    StoreBigEndian(&bytes[8], members_[member_index].digest);
     StoreBigEndian(&bytes[16], std::bit_cast<uint64_t>(weight));
     StoreBigEndian(&bytes[24], groups_[GetGroupIndex(member_index)].first_member);
     checksum += ComputeChecksum(bytes);
@@ -36,7 +36,8 @@ uint64_t PartialLedger::ComputeMemberChecksum(const RangeSet& members) const {
 }
 
 void PartialLedger::CountMember(uint64_t member_index, int sign) {
-  const auto& [member, phase] = members_[member_index];
+  const SummaryMember& member = members_[member_index];
+  const Phase phase = phases_[member_index];
   const uint64_t group_index = GetGroupIndex(member_index);
   const auto count = [=](auto& counter, bool condition) { counter += condition ? sign : 0; };
   const auto update = [=](RangeSet& set) { sign > 0 ? set.Insert(member_index) : set.Erase(member_index); };
@@ -49,6 +50,7 @@ void PartialLedger::CountMember(uint64_t member_index, int sign) {
   count(progress_.committed_count, is_committed);
   count(progress_.counted_count, is_committed && phase >= Phase::kInMaximum);
   count(progress_.at_master_count, is_committed && phase == Phase::kAtMaster);
+  count(waiting_count_, is_needed && member.has_data);
   if (is_pending) update(pending_members_);
   if (member.state == SummaryMember::State::kBlocked) update(blocked_members_);
   if (is_needed && member.has_data) update(open_groups_[group_index].waiting_members);
@@ -64,25 +66,25 @@ void PartialLedger::CountMember(uint64_t member_index, int sign) {
 void PartialLedger::SetPhase(const RangeSet& members, Phase phase) {
   members.ForEach([&](uint64_t member_index) {
     CountMember(member_index, -1);
-    members_[member_index].phase = phase;
+    phases_[member_index] = phase;
     CountMember(member_index, 1);
   });
   changed_members_.Insert(members);
 }
 
 void PartialLedger::SetMember(uint64_t member_index, const SummaryMember& member) {
-  MemberEntry& entry = members_[member_index];
-  if (entry.phase == Phase::kFolding) unverified_folding_members_.Insert(member_index);
-  if (entry.phase >= Phase::kInMaximum &&
-      (member.state != entry.member.state || member.digest != entry.member.digest))
+  SummaryMember& entry = members_[member_index];
+  if (phases_[member_index] == Phase::kFolding) unverified_folding_members_.Insert(member_index);
+  if (phases_[member_index] >= Phase::kInMaximum &&
+      (member.state != entry.state || member.digest != entry.digest))
     unverified_counted_members_.Insert(member_index);
   CountMember(member_index, -1);
-  entry.member = member;
+  entry = member;
   CountMember(member_index, 1);
 }
 
 MemberCoverage PartialLedger::GetCoverage(uint64_t member_index) const {
-  const Phase phase = members_[member_index].phase;
+  const Phase phase = phases_[member_index];
   if (phase == Phase::kAtMaster) return MemberCoverage::kAtMaster;
   return phase >= Phase::kInMaximum ? MemberCoverage::kCounted : MemberCoverage::kUncounted;
 }
@@ -259,8 +261,7 @@ void PartialLedger::ReopenGroup(uint64_t group_index) {
   RangeSet members, invalid_units;
   for (uint64_t index = groups_[group_index].first_member; members.size() < groups_[group_index].final_count;
        ++index) {
-    if (GetGroupIndex(index) == group_index && members_[index].phase >= Phase::kInStatistics)
-      members.Insert(index);
+    if (GetGroupIndex(index) == group_index && phases_[index] >= Phase::kInStatistics) members.Insert(index);
   }
   for (const auto& [partial_id, partial] : partials_) {
     if (!members.Intersect(partial.members).empty()) invalid_units.Insert(partial_id);
@@ -272,7 +273,7 @@ bool PartialLedger::AreUncounted(const RangeSet& members) const {
   if (!members.empty() && members.back() >= members_.size()) return false;
   bool are_uncounted = true;
   members.ForEach(
-      [&](uint64_t member_index) { are_uncounted &= members_[member_index].phase == Phase::kUncounted; });
+      [&](uint64_t member_index) { are_uncounted &= phases_[member_index] == Phase::kUncounted; });
   return are_uncounted;
 }
 

@@ -59,7 +59,7 @@ class PartialLedger {
   void ReopenGroup(uint64_t group_index);
 
   const FoldedSummary& summary() const { return summary_; }
-  const SummaryMember& GetMember(uint64_t member_index) const { return members_[member_index].member; }
+  const SummaryMember& GetMember(uint64_t member_index) const { return members_[member_index]; }
   MemberCoverage GetCoverage(uint64_t member_index) const;
   // A partial's id is the unit of the fold that made it.
   const std::map<uint64_t, PartialEntry>& partials() const { return partials_; }
@@ -68,6 +68,8 @@ class PartialLedger {
   // Of a group, or of all: the members that are pending, or whose data must be computed again.
   uint64_t CountOutstanding(uint64_t group_index) const { return groups_[group_index].outstanding_count; }
   uint64_t outstanding_count() const { return outstanding_count_; }
+  // The waiting_members of all groups.
+  uint64_t waiting_count() const { return waiting_count_; }
   uint64_t pending_count() const { return pending_members_.size(); }
   // Without the figures of partials. Only committed members count.
   const SummaryProgress& progress() const { return progress_; }
@@ -77,10 +79,6 @@ class PartialLedger {
 
  private:
   enum class Phase : uint8_t { kUncounted, kFolding, kInMaximum, kInStatistics, kAtMaster };
-  struct MemberEntry {
-    SummaryMember member;
-    Phase phase = Phase::kUncounted;
-  };
   struct GroupEntry {
     uint64_t first_member = 0;
     uint32_t outstanding_count = 0;
@@ -104,7 +102,8 @@ class PartialLedger {
 
   const FoldedSummary summary_;
   RangeSet& withdrawn_units_;
-  std::vector<MemberEntry> members_;
+  std::vector<SummaryMember> members_;
+  std::vector<Phase> phases_ = std::vector(members_.size(), Phase::kUncounted);  // By member.
   std::vector<GroupEntry> groups_;
   std::map<uint64_t, OpenGroup> open_groups_;
   std::map<uint64_t, PartialEntry> partials_;
@@ -112,7 +111,7 @@ class PartialLedger {
   std::unordered_map<uint64_t, uint64_t> chunk_partial_ids_;
   RangeSet pending_members_, blocked_members_, changed_members_, changed_groups_;
   RangeSet unverified_counted_members_, unverified_folding_members_;
-  uint64_t outstanding_count_ = 0;
+  uint64_t outstanding_count_ = 0, waiting_count_ = 0;
   SummaryProgress progress_;
 };
 

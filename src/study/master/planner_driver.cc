@@ -9,7 +9,8 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kProgressInterval = 100ms;
-// The search for final results takes at most one part in this many of the planner's time.
+// The search for final results, and the count of the rows, each take at most one part in this many of the
+// planner's time.
 constexpr int kSearchTimeRatio = 20;
 
 // It takes the place of a StudyInputKind. No worker gets such an input.
@@ -93,13 +94,16 @@ void PlannerDriver::AddProgress(PlannerStepOutput& output) {
   const bool is_due = output.is_finished || !output.stop_reason.empty() || output.applied_commands;
   const TimePoint start_time = GetMonotonicTime();
   if (!is_due && start_time < next_progress_time_) return;
-  next_progress_time_ = start_time + kProgressInterval;
   if (is_due || start_time >= next_search_time_) {
     output.final_results = FinalizeResults(planner_);
     saved_counts_ = CountSavedMembers(planner_);
     next_search_time_ = start_time + kSearchTimeRatio * (GetMonotonicTime() - start_time);
   }
+  const TimePoint measurement_time = GetMonotonicTime();
   output.progress = MeasureProgress(planner_, log_reader_, saved_counts_);
+  next_progress_time_ =
+      start_time +
+      std::max<Duration>(kProgressInterval, kSearchTimeRatio * (GetMonotonicTime() - measurement_time));
 }
 
 RangeSet PlannerDriver::ListUnitsWithoutBlobs() const {

@@ -8,8 +8,10 @@
 namespace metacomm {
 namespace {
 
-// A stage keeps a uniform sample of this many results, and is not fitted again after 16 times as many.
-constexpr uint64_t kStageSampleLimit = 1024, kLastFitCount = 16 * kStageSampleLimit;
+// A stage keeps a uniform sample of this many results. A later fit is no more precise, so it needs a drift.
+constexpr uint64_t kStageSampleLimit = 1024;
+// A drift of the logarithms exceeds this, and that many of its standard errors.
+constexpr double kMinLogDrift = 0.05, kChanceDriftErrors = 3;
 constexpr uint64_t kMinFeatureSampleCount = 12;
 // Durations that vary less, or that are shorter, need no order.
 constexpr double kMinLogDeviation = 0.1, kMinOrderedSeconds = 0.02;
@@ -64,8 +66,6 @@ void MemberForecaster::FitStage(uint32_t stage_index) {
   using enum DurationRegression::Terms;
   Stage& stage = stages_[stage_index];
   stage.fitted_count = stage.sample_count;
-  stage.next_fit_count =
-      stage.sample_count >= kLastFitCount ? UINT64_MAX : stage.sample_count + 1 + stage.sample_count / 2;
   stage.site_counts.assign(site_factors_.size(), 0);
   std::deque<DurationSample> samples;
   for (const Sample& sample : stage.samples) {
@@ -95,6 +95,31 @@ void MemberForecaster::FitStage(uint32_t stage_index) {
       stage.feature_count = feature_count;
     }
   }
+}
+
+// The first results of a stage are its shortest members, and with many workers they are all of its sample.
+bool MemberForecaster::HasDrifted(uint32_t stage_index) const {
+  const Stage& stage = stages_[stage_index];
+  std::vector<double> site_sums(site_factors_.size()), site_counts(site_factors_.size());
+  double square_sum = 0;
+  for (const Sample& sample : stage.samples) {
+    const double residual =
+        std::log(sample.seconds / PredictUnscaledSeconds({stage_index, sample.member_index}) /
+                 stage.regression.GetSiteFactor(sample.site));
+    site_sums[sample.site] += residual;
+    ++site_counts[sample.site];
+    square_sum += residual * residual;
+  }
+  const double error = stage.regression.standard_error();
+  const auto is_drift = [&](double difference, double count) {
+    return std::abs(difference) > std::max(kMinLogDrift, kChanceDriftErrors * error / std::sqrt(count));
+  };
+  for (size_t site = 0; site < site_counts.size(); ++site) {
+    if (site_counts[site] > 0 && is_drift(site_sums[site] / site_counts[site], site_counts[site]))
+      return true;
+  }
+  const auto count = static_cast<double>(stage.samples.size());
+  return is_drift(std::sqrt(square_sum / count) - error, count);
 }
 
 // Each stage has its own factor for each site, up to a constant. They are averaged by their precision.
@@ -143,14 +168,17 @@ MemberId MemberForecaster::GetProbedMember(uint32_t stage_index, uint64_t probe)
           static_cast<uint32_t>(probe * kProbeStride % graph_.GetStage(stage_index).unit_count())};
 }
 
-bool MemberForecaster::UpdateModels() {
-  bool has_changed = false;
+std::vector<uint32_t> MemberForecaster::UpdateModels() {
+  std::vector<uint32_t> fitted_stages;
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
-    if (stages_[stage_index].sample_count < stages_[stage_index].next_fit_count) continue;
+    Stage& stage = stages_[stage_index];
+    if (stage.sample_count < stage.next_fit_count) continue;
+    stage.next_fit_count = stage.sample_count + 1 + stage.sample_count / 2;
+    if (stage.fitted_count >= kStageSampleLimit && !HasDrifted(stage_index)) continue;
     FitStage(stage_index);
-    has_changed = true;
+    fitted_stages.push_back(stage_index);
   }
-  if (!has_changed) return false;
+  if (fitted_stages.empty()) return {};
   FitSiteFactors();
   next_update_time_ = {};
   for (uint32_t stage_index = stages_.size(); stage_index-- > 0;) {
@@ -170,17 +198,20 @@ bool MemberForecaster::UpdateModels() {
     for (uint64_t probe = 0; probe < CountProbes(stage_index); ++probe)
       stage.longest_path = std::max(stage.longest_path, PredictPath(GetProbedMember(stage_index, probe)));
   }
-  return true;
+  return fitted_stages;
 }
 
 bool MemberForecaster::IsMeasured(uint32_t stage_index) const {
   return stages_[stage_index].fitted_count >= kMinFeatureSampleCount;
 }
 
-double MemberForecaster::PredictSeconds(MemberId member) const {
+double MemberForecaster::GetScale(uint32_t stage_index) const {
+  return stages_[stage_index].fitted_count > 0 ? stages_[stage_index].scale : assumed_seconds_;
+}
+
+double MemberForecaster::PredictUnscaledSeconds(MemberId member) const {
   const Stage& stage = stages_[member.stage_index];
-  if (stage.fitted_count == 0) return assumed_seconds_;
-  return stage.scale * stage.regression.PredictSeconds(ListFeatures(member, stage.feature_count));
+  return stage.regression.PredictSeconds(ListFeatures(member, stage.feature_count));
 }
 
 double MemberForecaster::PredictPath(MemberId member) const {
@@ -198,8 +229,7 @@ double MemberForecaster::PredictPath(MemberId member) const {
         std::ranges::any_of(graph_.GetNode(stage_index).readers, [&](const ReaderLink& link) {
           return link.is_compared && graph_.GetStage(link.reader_stage_index).selection;
         });
-    const double typical_seconds =
-        stage.fitted_count > 0 ? stage.scale * stage.regression.PredictSeconds({}) : assumed_seconds_;
+    const double typical_seconds = GetScale(stage_index) * stage.regression.PredictSeconds({});
     const double end_seconds =
         start_seconds[stage_index] + (is_selected_from ? typical_seconds : PredictSeconds(current)) *
                                          std::max(stages_[stage_index].ratios.likely_ratio, 1.0);

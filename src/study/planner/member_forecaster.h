@@ -7,7 +7,7 @@
 
 namespace metacomm {
 
-// Seconds are those of a site with the factor 1. Predictions change only when UpdateModels returns true, or
+// Seconds are those of a site with the factor 1. Predictions change only when UpdateModels fits a stage, or
 // with the members' verdicts.
 class MemberForecaster {
  public:
@@ -18,8 +18,8 @@ class MemberForecaster {
   MemberForecaster(const StudyGraph& graph, const MemberTracker& members, SlotCounter count_slots);
 
   void AddSample(MemberId member, SiteIndex site, double seconds);
-  // Fits the stages whose samples have grown by half. Returns whether there was one.
-  bool UpdateModels();
+  // Fits the stages whose samples have grown by half. Returns their indices.
+  std::vector<uint32_t> UpdateModels();
   // `slot_rate` is the sum over all workers of the inverse of their sites' factors.
   void UpdateRemainingTime(double slot_rate, TimePoint now);
 
@@ -28,7 +28,12 @@ class MemberForecaster {
   // Whether the paths of the stage's members differ.
   bool HasDistinctPaths(uint32_t stage_index) const { return stages_[stage_index].has_distinct_paths; }
   // The expected value. It is a guess for a stage without samples.
-  double PredictSeconds(MemberId member) const;
+  double PredictSeconds(MemberId member) const {
+    return GetScale(member.stage_index) * PredictUnscaledSeconds(member);
+  }
+  // Its two factors. The second changes only when the member's own stage is fitted.
+  double GetScale(uint32_t stage_index) const;
+  double PredictUnscaledSeconds(MemberId member) const;
   double CountSlots(MemberId member) const { return count_slots_(member); }
   // In worker-seconds.
   double PredictWork(MemberId member) const { return PredictSeconds(member) * count_slots_(member); }
@@ -37,6 +42,8 @@ class MemberForecaster {
   double GetSiteFactor(size_t site) const { return site < site_factors_.size() ? site_factors_[site] : 1; }
   const RankForecast& GetRatios(uint32_t stage_index) const { return stages_[stage_index].ratios; }
 
+  // The share of the stage's waiting members that is expected to run.
+  double EstimatePassShare(uint32_t stage_index) const;
   // Until all members have ended. It is infinite before the first sample.
   double remaining_seconds() const { return remaining_seconds_; }
   // A member with a longer path must start before its turn.
@@ -70,10 +77,10 @@ class MemberForecaster {
   uint64_t CountProbes(uint32_t stage_index) const;
   MemberId GetProbedMember(uint32_t stage_index, uint64_t probe) const;
   void FitStage(uint32_t stage_index);
+  // Whether the mean residual of a site, or the deviation of all, has changed since the fit.
+  bool HasDrifted(uint32_t stage_index) const;
   // Also sets the stages' scales.
   void FitSiteFactors();
-  // The share of the stage's waiting members that is expected to run.
-  double EstimatePassShare(uint32_t stage_index) const;
   double EstimateRemainingWork(uint32_t stage_index) const;
 
   const StudyGraph& graph_;

@@ -38,6 +38,8 @@ class MemberQueue {
   // `entry` is what SelectEntry has just returned.
   void RemoveEntry(const Entry& entry);
 
+  // Whether the latest member that has left is of the same data group.
+  bool ContinuesGroup(const Entry& entry) const { return entry.order == current_order_; }
   bool empty() const { return size_ == 0; }
 
  private:

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "ensemble/protocol/resource_messages.h"
 
 namespace metacomm {
 
@@ -27,6 +28,7 @@ struct PlannerSite {
   std::string refused_field;             // With has_refused_write.
   // For how long readers try a blob that its store does not deliver, if nothing can stand for it.
   Duration unavailability_timeout = Duration::max();
+  HostCounts hosts;  // The most of each size that it has had.
   bool operator==(const PlannerSite&) const = default;
 
   // Whether its data is computed again where it is needed.

@@ -29,7 +29,8 @@ SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now
                                                       : PlannerSite::Contact::kSilent,
                             .worker_count = takes_units ? worker_count : 0,
                             .unit_count = record.leases.units().size(),
-                            .has_usable_workers = record.load.usable_count > 0});
+                            .has_usable_workers = record.load.usable_count > 0,
+                            .hosts = record.known_hosts});
     if (is_connected) {
       contact_times_[index] = now;
       survey.has_started_units |= !record.leases[LeaseState::kStarted].empty();

@@ -27,8 +27,10 @@ void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
   ++stage.result_count;
   for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
     Blob& blob = stage.blobs[field_index][member.index];
-    blob = {facts.fields[field_index].stored_size, blob.holder_count, blob.demand_count, facts.site,
-            Blob::State::kPresent};
+    blob.size = facts.fields[field_index].stored_size;
+    blob.site = facts.site;
+    blob.state = Blob::State::kPresent;
+    blob.is_unavailable = false;
     used_sizes_[blob.site] += blob.size;
     stage.field_sizes[field_index] += blob.size;
     stage.total_result_size += blob.size;

@@ -13,12 +13,12 @@ class StoredDataTracker {
   struct Blob {
     enum class State : uint8_t { kNone, kPresent, kReleased, kLost };
 
-    uint64_t size = 0;
-    uint32_t holder_count = 0;  // Rows and summaries.
-    uint32_t demand_count = 0;  // Of those, the ones with kDemand.
-    SiteIndex site = 0;
-    State state = State::kNone;
-    bool is_unavailable = false;  // It is present, but its store does not deliver it.
+    uint64_t size : 45 = 0;
+    SiteIndex site : 16 = 0;
+    State state : 2 = State::kNone;
+    bool is_unavailable : 1 = false;  // It is present, but its store does not deliver it.
+    uint32_t holder_count = 0;        // Rows and summaries.
+    uint32_t demand_count = 0;        // Of those, the ones with kDemand.
   };
   enum class Hold : uint8_t {
     kNone,

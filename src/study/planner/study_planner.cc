@@ -16,6 +16,9 @@ constexpr MemberId kNoMember{UINT32_MAX, 0};
 // With a longer queue, no member of a stage is due.
 constexpr uint64_t kSortedMembersPerWorker = 256, kMaxSortedMemberCount = 200'000;
 
+// Of one stage in one step. A million would delay the next plan by seconds.
+constexpr uint64_t kMaxRepredictedCount = 4096;
+
 // A site gets data groups for this share of the remaining time, and for at least this many units per worker.
 constexpr double kBoundWorkShare = 0.5;
 constexpr uint64_t kMinBoundUnitsPerWorker = 2;
@@ -581,10 +584,14 @@ uint64_t StudyPlanner::CountWorkers() const {
 }
 
 void StudyPlanner::UpdateForecasts(TimePoint now) {
-  if (forecaster_.UpdateModels()) {
-    placer_.ResetWork([&](uint64_t unit_id) { return unit_members_[unit_id]; });
-    for (Stage& stage : stages_) stage.queue.ResetPaths();
-    unpredicted_units_ = {0, unit_count()};
+  if (const std::vector<uint32_t> stage_indices = forecaster_.UpdateModels(); !stage_indices.empty()) {
+    for (const uint32_t index : stage_indices)
+      placer_.ResetWork(index, stages_[index].open_units,
+                        [&](uint64_t unit_id) { return unit_members_[unit_id]; });
+    for (Stage& stage : stages_) {
+      stage.queue.ResetPaths();
+      stage.outdated_units = stage.open_units;
+    }
   }
   double slot_rate = 0;
   for (size_t site = 0; site < sites_.size(); ++site) {
@@ -618,13 +625,27 @@ std::optional<SiteIndex> StudyPlanner::SelectSite(MemberId member, const StoreBu
       (!has_groups || kMinResultToInputRatio * largest->second >=
                           static_cast<double>(data_.EstimateResultSize(member.stage_index).value_or(0))))
     return largest->first;
-  if (!has_groups) return std::nullopt;
-  const std::optional<SiteIndex> site = placer_.FindGroupSite(member);
-  return site ? site : placer_.FindLeastLoadedSite(member.stage_index, budget);
+  return has_groups ? placer_.SelectGroupSite(member, budget) : std::nullopt;
+}
+
+bool StudyPlanner::MayDelayMember(MemberId member, const MemberQueue::Entry& entry) const {
+  const StageNode& node = graph_.GetNode(member.stage_index);
+  const Stage& stage = stages_[member.stage_index];
+  if (HasRepetition(member) || node.data_groups.empty() || entry.priority > stage.lowest_priority)
+    return false;
+  // A joined stage makes a part of every group ready at once. If those parts were all added, they would all
+  // run before any group is complete.
+  return !placer_.FindGroupSite(member) ||
+         (!node.reads_temporary_data && !graph_.GetStage(member.stage_index).joined_units.empty() &&
+          !stage.queue.ContinuesGroup(entry) &&
+          members_.CountMembers(member.stage_index, MemberState::kWaiting) > 0);
 }
 
 // The rest of the groups go to the sites that turn out to be faster.
-bool StudyPlanner::HasEnoughWork(SiteIndex site, uint32_t stage_index) const {
+bool StudyPlanner::HasEnoughWork(SiteIndex site, MemberId member, const StoreBudget& budget) const {
+  const uint32_t stage_index = member.stage_index;
+  // The queue may have groups that have begun at other sites.
+  if (placer_.FindGroupSite(member)) site = placer_.FindLeastLoadedSite(stage_index, budget).value_or(site);
   // The members that still wait for their inputs must not queue behind many later groups.
   const bool has_late_members = members_.CountMembers(stage_index, MemberState::kWaiting) > 0;
   const double remaining_seconds = has_late_members ? 0 : forecaster_.remaining_seconds();
@@ -671,7 +692,9 @@ void StudyPlanner::FillQueue(uint32_t stage_index) {
     const MemberId member{stage_index, index};
     if (!NeedsUnit(member)) continue;
     const uint32_t order = groups.empty() ? 1 : groups[index] + 1;
-    entries.push_back({options_.get_class(member).priority, HasRepetition(member) ? 0 : order, index});
+    const UnitClass unit_class = options_.get_class(member);
+    placer_.AddGroupNeeds(member, unit_class.needs);
+    entries.push_back({unit_class.priority, HasRepetition(member) ? 0 : order, index});
   }
   stage.queue.AddEntries(std::move(entries));
 }
@@ -688,11 +711,10 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
     const MemberId member{stage_index, entry.member_index};
     if (NeedsUnit(member) && CheckInputs(member)) {
       const bool starts_chain = !node.reads_temporary_data && !HasRepetition(member);
-      const std::optional<SiteIndex> site = SelectSite(member, budget);
+      std::optional<SiteIndex> site = SelectSite(member, budget);
       stage.awaits_sites =
-          !HasRepetition(member) && site && !node.data_groups.empty() &&
-          entry.priority <= stage.lowest_priority && !placer_.FindGroupSite(member) &&
-          (starts_chain ? HasEnoughWork(*site, stage_index) : HasEnoughReaders(stage_index, count));
+          site && MayDelayMember(member, entry) &&
+          (starts_chain ? HasEnoughWork(*site, member, budget) : HasEnoughReaders(stage_index, count));
       if (stage.awaits_sites) break;
       stage.lacks_space = !budget.TryReserve(
           stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain);
@@ -707,6 +729,7 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
         stage.input_size += static_cast<uint64_t>(size);
       if (site) {
         placer_.SetGroupSite(member, *site);
+        site = placer_.SelectFittingSite(member, options_.get_class(member).needs, *site, budget);
         placer_.AddWork(member, *site);
       }
       members[site].push_back(member);
@@ -823,9 +846,8 @@ PlacementUpdate StudyPlanner::TakePlacements() {
   PlacementUpdate update{.lost_sites = given_up_sites_};
   SourceForecast& forecast = update.forecast;
   const StoreBudget budget = MakeBudget();
-  unpredicted_units_.Insert(unclassified_units_);
   for (uint32_t index = 0; index < stages_.size(); ++index) {
-    const Stage& stage = stages_[index];
+    Stage& stage = stages_[index];
     const StageNode& node = graph_.GetNode(index);
     stage.open_units.Intersect(unclassified_units_).ForEach([&](uint64_t unit_id) {
       UnitClass unit_class = options_.get_class(unit_members_[unit_id]);
@@ -836,7 +858,9 @@ PlacementUpdate StudyPlanner::TakePlacements() {
       update.classes[unit_class].Insert(unit_id);
     });
     if (forecaster_.IsMeasured(index)) {
-      stage.open_units.Intersect(unpredicted_units_).ForEach([&](uint64_t unit_id) {
+      RangeSet units = stage.outdated_units.TakeFirst(kMaxRepredictedCount);
+      units.Insert(unclassified_units_);
+      stage.open_units.Intersect(units).ForEach([&](uint64_t unit_id) {
         const MemberId member = unit_members_[unit_id];
         forecast.durations[DurationIndex::Classify(forecaster_.PredictSeconds(member))].Insert(unit_id);
         forecast.path_lengths[DurationIndex::Classify(forecaster_.PredictPath(member))].Insert(unit_id);
@@ -860,7 +884,7 @@ PlacementUpdate StudyPlanner::TakePlacements() {
                   .is_transfer = fold.kind == FoldPlan::Kind::kTransfer}]
         .Insert(unit_id);
   });
-  unclassified_units_ = unpredicted_units_ = {};
+  unclassified_units_ = {};
   for (size_t site = 0; site < sites_.size(); ++site) {
     if (sites_[site].has_refused_write) update.refusing_sites.insert(site);
     forecast.site_factors.push_back(forecaster_.GetSiteFactor(site));

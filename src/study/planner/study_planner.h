@@ -140,6 +140,7 @@ class StudyPlanner {
     MemberQueue queue;                  // The members that may need a unit.
     std::vector<uint32_t> new_members;  // They enter the queue with the next plan.
     RangeSet open_units;
+    RangeSet outdated_units;  // The scheduler has their predictions from before the latest fit.
     bool lacks_space = false;
     bool is_slowed = false;                     // See IsSlowedByStores.
     bool awaits_sites = false;                  // Each site has enough of its data groups.
@@ -198,8 +199,10 @@ class StudyPlanner {
   // Returns the bytes that the member reads at each site, divided by the number of their readers.
   std::map<SiteIndex, double> MeasureInputs(MemberId member) const;
   std::optional<SiteIndex> SelectSite(MemberId member, const StoreBudget& budget) const;
-  // Whether a further data group would only wait at the site.
-  bool HasEnoughWork(SiteIndex site, uint32_t stage_index) const;
+  // Whether the member may stay in the queue while the sites have enough.
+  bool MayDelayMember(MemberId member, const MemberQueue::Entry& entry) const;
+  // Whether the member would only wait at the site.
+  bool HasEnoughWork(SiteIndex site, MemberId member, const StoreBudget& budget) const;
   bool HasEnoughReaders(uint32_t stage_index, uint64_t added_count) const;
   void BindUnit(uint64_t unit_id, SiteIndex site);
   void MoveUnitsFrom(SiteIndex site);
@@ -228,7 +231,7 @@ class StudyPlanner {
   std::set<SiteIndex> given_up_sites_;
   std::map<std::set<SiteIndex>, RangeSet> restricted_units_;  // Of the latest survey.
   bool is_stuck_ = false;                                     // No unit runs, and no silent site is awaited.
-  RangeSet unclassified_units_, unpredicted_units_;           // Since the latest TakePlacements.
+  RangeSet unclassified_units_;                               // Since the latest TakePlacements.
   std::vector<MemberId> unit_members_;                        // By unit id.
   // By unit id. Until FinishReplay, it stands for Stage::open_units, whose updates would take longer.
   std::optional<std::vector<bool>> replayed_open_units_{std::in_place};
