@@ -6,6 +6,8 @@ Does a million events in four stages reach 90% of a list schedule on 640 hosts o
 answer. Each worker has a tracer and a reaper for each stage, so the run has 140,000 processes. Its three stores need disks of their own. The simulation lacks the gateways and
 their stores, and takes minutes for 32 hosts, so it cannot tell whether a gain holds on 640.
 
+The question for two more runs: does the study still end exactly after about 200 bug fixes that never ran at this size, what did they cost, and what do the later changes for speed gain?
+
 [The commands](../docs/benchmarks.md#the-basin-study) are in the manual. A run takes about 70 core-hours on 37 virtual machines, whose traffic passes through tunnels
 on their own cores, and whose processors differ by up to a factor of two. Each figure is from one run.
 

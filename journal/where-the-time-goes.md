@@ -13,6 +13,8 @@ predictions are smaller? The smallest set of machines that holds it is the earli
 
 The question for a third run: is the idle site of the second one systematic or chance, and what does the release's code reach? It has the same machines and faults, and is reported whatever it gives.
 
+The question for a fourth run: is the result still exact and above 95% after the bug fixes and the changes to leases and re-issues? It has the same machines and faults.
+
 ## The third run, on the release's code
 
 One run at commit b6b6f837, with the machines and faults of the second, for about 60 core-hours. Each member has one result, and every field equals a recomputation.
