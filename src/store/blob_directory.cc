@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cinttypes>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/files/pinned_directory.h"
@@ -79,6 +81,15 @@ void BlobDirectory::AppendBlobFiles(const std::string& store_path, std::vector<B
       const BlobFile file{*id, name.ends_with(kCopyExtension)};
       if (GetBlobPath(store_path, file) == fmt::format("{}/{}", group_path, name)) files.push_back(file);
     }
+  }
+}
+
+std::optional<Error> CatchError(const std::function<void()>& operation) {
+  try {
+    operation();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
   }
 }
 
@@ -214,13 +225,35 @@ void BlobDirectory::Writer::AppendChunk(const BlobChunk& chunk) {
 }
 
 void BlobDirectory::Writer::Commit() {
-  file_->Sync();
-  file_.reset();
-  CreateEntry(file_system_, blob_path_, [&] { file_system_.RenameFile(temporary_path_, blob_path_); });
-  temporary_path_.clear();
-  file_system_.SyncDirectory(GetParentDirectory(blob_path_));
-  // Another process may have created that directory, and not yet synced its entry.
-  file_system_.SyncDirectory(store_path_);
+  if (const std::optional<Error> failure = CommitGroup(std::array{this}).front()) throw Error(*failure);
+}
+
+std::vector<std::optional<Error>> BlobDirectory::Writer::CommitGroup(std::span<Writer* const> writers) {
+  std::vector<std::optional<Error>> failures(writers.size());
+  const auto run_step = [&](const std::function<void(Writer&)>& step) {
+    for (size_t index = 0; index < writers.size(); ++index) {
+      if (!failures[index]) failures[index] = CatchError([&] { step(*writers[index]); });
+    }
+  };
+  if (writers.size() > 1) run_step([](Writer& writer) { writer.file_->StartWriteback(); });
+  run_step([](Writer& writer) { std::exchange(writer.file_, nullptr)->Sync(); });
+  run_step([](Writer& writer) {
+    CreateEntry(writer.file_system_, writer.blob_path_,
+                [&] { writer.file_system_.RenameFile(writer.temporary_path_, writer.blob_path_); });
+    writer.temporary_path_.clear();
+  });
+  // A sync that follows a failed one proves nothing, so its failure is that of all its writers.
+  std::map<std::string, std::optional<Error>> synced_directories;
+  const auto sync_directory = [&](const Writer& writer, const std::string& path) {
+    const auto [entry, is_new] = synced_directories.try_emplace(path);
+    std::optional<Error>& failure = entry->second;
+    if (is_new) failure = CatchError([&] { writer.file_system_.SyncDirectory(path); });
+    if (failure) throw Error(*failure);
+  };
+  run_step([&](Writer& writer) { sync_directory(writer, GetParentDirectory(writer.blob_path_)); });
+  // Another process may have created such a directory, and not yet synced its entry.
+  run_step([&](Writer& writer) { sync_directory(writer, writer.store_path_); });
+  return failures;
 }
 
 void BlobDirectory::WriteOriginal(const BlobId& id, const SharedBytes& contents, uint64_t writer_id) const {

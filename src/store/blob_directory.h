@@ -20,6 +20,9 @@ struct BlobFile {
 // The path of a temporary file, and its size.
 using UnfinishedWrite = std::pair<std::string, uint64_t>;
 
+// Returns the Error that `operation` has thrown, if any.
+std::optional<Error> CatchError(const std::function<void()>& operation);
+
 // Whether the gateway of `context` has had a store on this host, in any launch.
 bool HasServedStore(const ProcessContext& context);
 
@@ -58,6 +61,8 @@ class BlobDirectory {
 
     void AppendChunk(const BlobChunk& chunk);
     void Commit();
+    // Commits writers of one store with one sync of each directory. Returns their errors instead of throwing.
+    static std::vector<std::optional<Error>> CommitGroup(std::span<Writer* const> writers);
 
    private:
     FileSystem& file_system_;

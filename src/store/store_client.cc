@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace metacomm {
+namespace {
+
+// A gateway may have to keep this much for each worker.
+constexpr uint64_t kMaxInlineBlobSize = 16 << 10;
+
+}  // namespace
 
 struct StoreClient::Fetch {
   BlobReference reference;
@@ -84,7 +90,9 @@ void StoreClient::StartWrite(const BlobId& id, const std::string& field_name, Sh
                              std::function<void(const std::optional<WriteReply>&)> handle_reply) {
   METACOMM_CHECK(!write_ && gateway_ && contents.size() == id.size);
   write_ = {++write_count_, id, std::move(contents), std::move(handle_reply), gateway_.value()};
-  send_(gateway_.value(), WriteRequest{write_count_, id, field_name, token});
+  const BlobChunk chunk =
+      token == 0 && id.size <= kMaxInlineBlobSize ? MakeBlobChunk(id, 0, write_->contents) : BlobChunk();
+  send_(gateway_.value(), WriteRequest{write_count_, id, field_name, token, chunk.checksum, chunk.contents});
 }
 
 void StoreClient::HandleWriteReply(const WriteReply& reply) {

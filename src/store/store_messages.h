@@ -40,7 +40,9 @@ struct WriteRequest {
   BlobId id;
   std::string field_name;
   uint64_t token = 0;  // The gateway's, as the worker reads it in its own view of the store.
-  METACOMM_FIELDS(write_id, id, field_name, token)
+  uint64_t checksum = 0;
+  SharedBytes tail;  // A small blob of a worker without a token, which then gets no kUpload.
+  METACOMM_FIELDS(write_id, id, field_name, token, checksum)
 };
 
 struct WriteReply {

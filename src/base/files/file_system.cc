@@ -88,6 +88,9 @@ class PosixFile : public File {
     if (fdatasync(descriptor_.get()) != 0 && errno != EINVAL) ThrowSystemError("sync " + path_);
   }
 
+  // Without a flag that waits, it leaves any write error for Sync to report.
+  void StartWriteback() override { sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+
   void Truncate(uint64_t size) override {
     ProcessLock::WaitForWritePermission();
     if (ftruncate(descriptor_.get(), size) != 0) ThrowSystemError("truncate " + path_);

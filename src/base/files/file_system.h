@@ -39,6 +39,8 @@ class File : public Storage {
   virtual bool TryLock() = 0;
   // Whether the file has several hard links.
   virtual bool HasOtherLinks() { return false; }
+  // A hint to start the writes of a later Sync, so that the syncs of several files share their waits.
+  virtual void StartWriteback() {}
   // Changes whenever the file is written or replaced. Empty if that is unknown.
   virtual std::string GetChangeStamp() { return {}; }
 };

@@ -4,12 +4,6 @@
 #include "ensemble/input/checked_record.h"
 
 namespace metacomm {
-namespace {
-
-// A file system serves concurrent syncs with one commit of its journal.
-constexpr size_t kSyncThreadCount = 16;
-
-}  // namespace
 
 StoreService::StoreService(EventScheduler& scheduler, const ProcessContext& context,
                            GatewayEnvironment& gateway)
@@ -31,9 +25,15 @@ void StoreService::RunDiskTask(DiskTask task) {
 }
 
 void StoreService::RunSyncTask(DiskTask task) {
-  if (sync_threads_.size() < kSyncThreadCount) sync_threads_.emplace_back();
-  sync_threads_[sync_task_count_++ % kSyncThreadCount].Submit(
-      [this, task = std::move(task)] { scheduler_.Post(task(GetPosixFileSystem())); });
+  if (idle_sync_threads_.empty()) idle_sync_threads_.push_back(&sync_threads_.emplace_back());
+  TaskThread* const thread = idle_sync_threads_.back();
+  idle_sync_threads_.pop_back();
+  thread->Submit([this, thread, task = std::move(task)] {
+    scheduler_.Post([this, thread, complete = task(GetPosixFileSystem())] {
+      idle_sync_threads_.push_back(thread);
+      complete();
+    });
+  });
 }
 
 void StoreService::ClaimDirectory(const std::string& path) { ClaimPrivateDirectory(path, "store_directory"); }

@@ -34,7 +34,7 @@ class StoreService : private StoreEnvironment {
   GatewayEnvironment& gateway_;
   std::unique_ptr<TaskThread> disk_thread_ = std::make_unique<TaskThread>();
   std::deque<TaskThread> sync_threads_;
-  size_t sync_task_count_ = 0;
+  std::vector<TaskThread*> idle_sync_threads_;
   StoreServer server_;
 };
 

@@ -5,6 +5,10 @@ namespace {
 
 // While a gateway that may have the original is out of reach.
 constexpr Duration kSearchRetryDelay = 500ms;
+// The chunks on their way to one other gateway. They fill 800 Mb/s at a round trip of 80 ms.
+constexpr size_t kGatewayReadSize = size_t{8} << 20;
+// Those to all ranks of this site. A silent host of 32 readers keeps at most two thirds of it.
+constexpr size_t kSiteReadSize = size_t{96} << 20;
 
 }  // namespace
 
@@ -13,25 +17,61 @@ void ChunkRouter::HandleRequest(const StorePeer& peer, const ChunkRequest& reque
     throw Error(ErrorCode::kProtocol, "a request for a chunk has an unknown scope or site");
   const Key key{request.reference.id, request.index, request.scope};
   const auto [search, is_new] = searches_.try_emplace(key, Search{request, {}, environment_.GetTime()});
-  search->second.waiters.insert(peer);
+  const bool is_new_waiter = search->second.waiters.insert(peer).second;
+  if (is_new_waiter && search->second.is_queued) GetReadQueue(peer).keys.push_back(key);
   if (is_new) ReadDisk(key);
+  StartReads();
 }
 
 void ChunkRouter::ReadDisk(const Key& key) {
   Search& search = searches_.at(key);
+  if (search.waiters.empty()) {
+    searches_.erase(key);
+    return;
+  }
   search = {search.request, std::move(search.waiters), search.start_time};
   if (store_.IsHung()) return HandleDiskMiss(key, true);
+  search.is_queued = true;
+  for (const StorePeer& waiter : search.waiters) GetReadQueue(waiter).keys.push_back(key);
+}
+
+ChunkRouter::ReadQueue& ChunkRouter::GetReadQueue(const StorePeer& peer) {
+  const auto* gateway = std::get_if<GatewayId>(&peer);
+  return read_queues_[gateway != nullptr ? std::optional(*gateway) : std::nullopt];
+}
+
+void ChunkRouter::StartReads() {
+  for (auto& [gateway, queue] : read_queues_) {
+    const size_t max_size = gateway ? kGatewayReadSize : kSiteReadSize;
+    for (; !queue.keys.empty() && queue.budget.GetUsedSize() < max_size; queue.keys.pop_front()) {
+      const auto search = searches_.find(queue.keys.front());
+      if (search != searches_.end() && search->second.is_queued) StartRead(search->first, queue.budget);
+    }
+  }
+}
+
+void ChunkRouter::StartRead(const Key& key, ReadBudget& budget) {
+  Search& search = searches_.at(key);
+  const ChunkRequest& request = search.request;
+  search.is_queued = false;
   search.read_id = ++read_count_;
   const auto chunk = std::make_shared<std::optional<BlobChunk>>();
   store_.RunTask(
-      [chunk, request = search.request](const BlobDirectory& directory) {
+      [chunk, request](const BlobDirectory& directory) {
         *chunk = directory.ReadChunk(request.reference.id, request.index);
       },
-      [this, chunk, key, read_id = search.read_id](const std::optional<Error>& failure) {
+      [this, chunk, key, read_id = search.read_id,
+       reservation = budget.Reserve(request.reference.id.GetChunkSize(request.index))](
+          const std::optional<Error>& failure) {
         if (!searches_.contains(key) || searches_.at(key).read_id != read_id) return;
-        if (const std::optional<BlobChunk>& found = *chunk) return Finish(key, ChunkReply::kFound, *found);
-        if (failure) store_.SetReadError(true);
-        HandleDiskMiss(key, failure.has_value());
+        if (const std::optional<BlobChunk>& found = *chunk) {
+          Finish(key, ChunkReply::kFound,
+                 {found->checksum, ReadBudget::Reservation::Attach(reservation, found->contents)});
+        } else {
+          if (failure) store_.SetReadError(true);
+          HandleDiskMiss(key, failure.has_value());
+        }
+        StartReads();
       });
 }
 
@@ -135,9 +175,11 @@ std::vector<ChunkRouter::Key> ChunkRouter::SelectSearches(
 void ChunkRouter::HandlePeerReset(const StorePeer& peer) {
   for (auto& [key, search] : searches_) search.waiters.erase(peer);
   const auto awaits_peer = [&](const Search& search) {
-    return search.is_asking && peer == StorePeer(search.candidates.front());
+    return (search.is_asking && peer == StorePeer(search.candidates.front())) ||
+           (search.is_queued && search.waiters.empty());
   };
   for (const Key& key : SelectSearches(awaits_peer)) ReadDisk(key);
+  StartReads();
 }
 
 void ChunkRouter::Tick() {
@@ -149,9 +191,10 @@ void ChunkRouter::Tick() {
   const auto must_restart = [&](const Search& search) {
     return (search.is_asking && !environment_.IsReachable(search.candidates.front())) ||
            (search.retry_time && environment_.GetTime() >= *search.retry_time) ||
-           (search.read_id != 0 && store_.IsHung());
+           ((search.is_queued || search.read_id != 0) && store_.IsHung());
   };
   for (const Key& key : SelectSearches(must_restart)) ReadDisk(key);
+  StartReads();
 }
 
 }  // namespace metacomm

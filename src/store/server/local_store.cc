@@ -15,25 +15,32 @@ constexpr uint64_t kMaxSpareDiskSize = uint64_t{1} << 30;
 LocalStore::LocalStore(const ProcessContext& context, std::string path, StoreEnvironment& environment)
     : context_(context), path_(std::move(path)), environment_(environment) {}
 
+StoreEnvironment::DiskTask LocalStore::MakeDiskTask(std::function<void(const BlobDirectory&)> task,
+                                                    std::function<void(const std::optional<Error>&)> complete) {
+  return [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) mutable {
+    const std::optional<Error> failure = CatchError([&] {
+      if (!context_.job.sites[context_.site].store_directory.empty()) environment_.ClaimDirectory(path_);
+      task(GetDirectory(file_system));
+    });
+    if (failure) LogMessage(failure->what());
+    return std::bind_front(std::move(complete), failure);
+  };
+}
+
 void LocalStore::RunTask(std::function<void(const BlobDirectory&)> task,
                          std::function<void(const std::optional<Error>&)> complete) {
   if (task_count_++ == 0) task_progress_time_ = environment_.GetTime();
   environment_.RunDiskTask(
-      [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) {
-        std::optional<Error> failure;
-        try {
-          if (!context_.job.sites[context_.site].store_directory.empty()) environment_.ClaimDirectory(path_);
-          task(GetDirectory(file_system));
-        } catch (const Error& error) {
-          LogMessage(error.what());
-          failure = error;
-        }
-        return [this, complete, failure] {
-          --task_count_;
-          task_progress_time_ = environment_.GetTime();
-          complete(failure);
-        };
-      });
+      MakeDiskTask(std::move(task), [this, complete = std::move(complete)](const std::optional<Error>& failure) {
+        --task_count_;
+        task_progress_time_ = environment_.GetTime();
+        complete(failure);
+      }));
+}
+
+void LocalStore::RunSyncTask(std::function<void(const BlobDirectory&)> task,
+                             std::function<void(const std::optional<Error>&)> complete) {
+  environment_.RunSyncTask(MakeDiskTask(std::move(task), std::move(complete)));
 }
 
 void LocalStore::Open() {
@@ -58,6 +65,7 @@ void LocalStore::ListFiles() {
        previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
         directory.LinkForeignBlobs();
         listing->files = directory.ListBlobs();
+        std::ranges::sort(listing->files);
         // A file that has not grown since the previous listing is abandoned.
         for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {
           if (is_final || previous_writes.contains(write)) {
@@ -78,12 +86,7 @@ void LocalStore::ListFiles() {
         is_listed_ = true;
         next_listing_time_ = environment_.GetTime() + kListingInterval;
         if (failure && listing->files.empty()) return;
-        std::set<BlobFile> listed_files(listing->files.begin(), listing->files.end());
-        listed_files.merge(copies_added_in_listing_);
-        for (const BlobFile& file : std::set(files_)) {
-          if (!listed_files.contains(file)) RemoveFile(file);
-        }
-        for (const BlobFile& file : listed_files) AddFile(file);
+        ApplyListing(listing->files);
         if (failure) return;
         unfinished_writes_ = std::move(listing->unfinished_writes);
         SetFreeSize(listing->free_size);
@@ -91,6 +94,16 @@ void LocalStore::ListFiles() {
         for (size_t index = 0; index < context_.job.sites[context_.site].gateways.size(); ++index)
           AnnounceToSibling({context_.site, static_cast<uint16_t>(index)});
       });
+}
+
+void LocalStore::ApplyListing(const std::vector<BlobFile>& files) {
+  std::vector<BlobFile> removed_files, added_files;
+  std::ranges::set_difference(files_, files, std::back_inserter(removed_files));
+  std::ranges::set_difference(files, files_, std::back_inserter(added_files));
+  for (const BlobFile& file : removed_files) {
+    if (!copies_added_in_listing_.contains(file)) RemoveFile(file);
+  }
+  for (const BlobFile& file : added_files) AddFile(file);
 }
 
 // Other stores and programs may fill the same disk.

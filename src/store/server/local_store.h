@@ -29,6 +29,9 @@ class LocalStore {
   // Runs `task` in the background, and then `complete` with the error that it has thrown, if any.
   void RunTask(std::function<void(const BlobDirectory&)> task,
                std::function<void(const std::optional<Error>&)> complete);
+  // The same, but beside any other task, and in any order. IsHung ignores it.
+  void RunSyncTask(std::function<void(const BlobDirectory&)> task,
+                   std::function<void(const std::optional<Error>&)> complete);
   // Whether tasks have waited for reissue_timeout, and the disk has made no progress.
   bool IsHung() const {
     return task_count_ > 0 && environment_.GetTime() >= task_progress_time_ + context_.job.reissue_timeout;
@@ -64,7 +67,11 @@ class LocalStore {
   bool HasUnreportedFiles() const { return !unreported_files_.empty(); }
 
  private:
+  StoreEnvironment::DiskTask MakeDiskTask(std::function<void(const BlobDirectory&)> task,
+                                          std::function<void(const std::optional<Error>&)> complete);
   void ListFiles();
+  // `files` is sorted.
+  void ApplyListing(const std::vector<BlobFile>& files);
   void MeasureDisk();
   void SetFreeSize(uint64_t free_size);
   void RemoveFile(const BlobFile& file);

@@ -21,7 +21,7 @@ class StoreEnvironment {
   virtual bool IsReachable(GatewayId gateway) = 0;
   // Tasks run in the order of the calls, and so do their results.
   virtual void RunDiskTask(DiskTask task) = 0;
-  // For a task that waits for syncs. It may run beside any other task, and in any order.
+  // For a task that waits for syncs. It starts at once, beside any other task.
   virtual void RunSyncTask(DiskTask task) = 0;
   // These are called from a DiskTask. ClaimDirectory is as ClaimPrivateDirectory, for a `store_directory`.
   virtual void ClaimDirectory(const std::string& /*path*/) {}

@@ -9,11 +9,14 @@
 namespace metacomm {
 namespace {
 
-// It bounds a gateway's buffers for uploads to 64 MiB.
-constexpr size_t kMaxUploadedChunkCount = 256;
 constexpr uint64_t kUploadWindowChunkCount = 8;
-
-uint64_t CountWindowChunks(const BlobId& id) { return std::min(id.CountChunks(), kUploadWindowChunkCount); }
+constexpr uint64_t kUploadWindowSize = kUploadWindowChunkCount * kBlobChunkSize;
+// The windows of all uploads, and so a gateway's buffers for them.
+constexpr uint64_t kMaxTotalWindowSize = uint64_t{64} << 20;
+// Each task has a thread. Together they must outlast a long turn of the event loop (journal/gateway-store-rate.md).
+constexpr size_t kMaxWriteTaskCount = 8, kMaxStepCount = 128;
+// A task has this many open files.
+constexpr size_t kCommitGroupSize = 32;
 
 }  // namespace
 
@@ -22,124 +25,171 @@ void WriteAcceptor::HandleRequest(uint64_t connection, const WriteRequest& reque
     throw Error(ErrorCode::kProtocol, fmt::format("a blob has the invalid size {}", request.id.size));
   EndWrite(connection);
   writes_[connection] = {request};
-  if (store_.is_listed() && !is_held_ && MayWriteDirectly(request)) return StartWrite(connection);
+  const bool needs_window = request.tail.empty() && !MayWriteDirectly(request);
+  if (store_.is_listed() && !is_held_ && !needs_window) return StartWrite(connection);
   waiting_connections_.push_back(connection);
   StartWrites();
 }
 
 void WriteAcceptor::StartWrites() {
   while (store_.is_listed() && !is_held_ && !waiting_connections_.empty() &&
-         window_chunk_count_ + kUploadWindowChunkCount <= kMaxUploadedChunkCount) {
+         window_size_ + kUploadWindowSize <= kMaxTotalWindowSize) {
     const uint64_t connection = waiting_connections_.front();
     waiting_connections_.pop_front();
-    if (const auto write = writes_.find(connection); write != writes_.end() && !write->second.is_reserved)
-      StartWrite(connection);
+    const auto write = writes_.find(connection);
+    if (write != writes_.end() && !write->second.is_direct && !write->second.upload) StartWrite(connection);
   }
 }
 
 void WriteAcceptor::StartWrite(uint64_t connection) {
   Write& write = writes_.at(connection);
-  const WriteRequest& request = write.request;
-  write.is_reserved = store_.ReserveSpace(request.id.size, request.field_name);
-  if (!write.is_reserved) {
+  WriteRequest& request = write.request;
+  if (!store_.ReserveSpace(request.id.size, request.field_name)) {
     const StoreUsage usage = store_.GetUsage();
-    return EndWrite(connection,
-                    WriteReply{.status = WriteReply::kFull,
-                               .message = fmt::format("{} of {} are in use", FormatSize(usage.used_size),
-                                                      FormatSize(usage.capacity))});
+    environment_.SendStoreMessage(
+        connection,
+        WriteReply{request.write_id, WriteReply::kFull, 0,
+                   fmt::format("{} of {} are in use", FormatSize(usage.used_size), FormatSize(usage.capacity))});
+    return EndWrite(connection);
   }
-  if (MayWriteDirectly(request))
+  write.is_direct = MayWriteDirectly(request);
+  if (write.is_direct)
     return environment_.SendStoreMessage(connection,
                                          WriteReply{request.write_id, WriteReply::kWriteDirectly});
-  write.upload = std::make_shared<Upload>();
-  window_chunk_count_ += CountWindowChunks(request.id);
+  const uint64_t window_size = request.tail.empty() ? std::min(request.id.size, kUploadWindowSize) : 0;
+  window_size_ += window_size;
+  write.upload = std::make_shared<Upload>(
+      Upload{connection, request.write_id, ++next_writer_id_, window_size, request.id, request.field_name});
+  if (!request.tail.empty()) return HandleChunk(connection, {request.checksum, std::exchange(request.tail, {})});
   environment_.SendStoreMessage(connection,
                                 WriteReply{request.write_id, WriteReply::kUpload, kUploadWindowChunkCount});
 }
 
 void WriteAcceptor::HandleChunk(uint64_t connection, const UploadChunk& upload) {
   // The rest of the window follows a failure.
-  const auto entry = writes_.find(connection);
-  if (entry == writes_.end() || !entry->second.upload) return;
-  Write& write = entry->second;
-  const uint64_t index = write.received_count++;
-  // The last chunk's task moves the writer here, where the end of the connection does not reach it.
-  const auto complete_upload =
-      index + 1 == write.request.id.CountChunks() ? std::make_shared<Upload>() : nullptr;
-  store_.RunTask(
-      [state = write.upload, complete_upload, writer_id = ++next_writer_id_, id = write.request.id, index,
-       chunk = BlobChunk{upload.checksum, upload.tail}](const BlobDirectory& directory) {
-        if (std::exchange(state->has_failed, true))
-          throw Error(ErrorCode::kSystem, "an earlier chunk of the blob was not written");
-        if (!IsValidChunk(id, index, chunk))
-          throw Error(ErrorCode::kProtocol, "a chunk has a wrong checksum after its transfer to the gateway");
-        if (!state->writer) state->writer = std::make_unique<BlobDirectory::Writer>(directory, id, writer_id);
-        state->writer->AppendChunk(chunk);
-        if (complete_upload) complete_upload->writer = std::move(state->writer);
-        state->has_failed = false;
-      },
-      [this, connection, request = write.request, index,
-       complete_upload](const std::optional<Error>& failure) {
-        if (complete_upload && !failure) return CommitUpload(connection, request, complete_upload);
-        HandleWrittenChunk(connection, request, index, failure);
-      });
-}
-
-void WriteAcceptor::CommitUpload(uint64_t connection, const WriteRequest& request,
-                                 const std::shared_ptr<Upload>& upload) {
-  environment_.RunSyncTask([this, connection, request, upload](FileSystem&) {
-    std::optional<Error> failure;
-    try {
-      std::exchange(upload->writer, nullptr)->Commit();
-    } catch (const Error& error) {
-      LogMessage(error.what());
-      failure = error;
-    }
-    // A listing that has missed the file must end before it is added.
-    return [this, connection, request, failure] {
-      const bool reads_back = !failure && store_.has_read_error();
-      store_.RunTask(
-          [reads_back, id = request.id](const BlobDirectory& directory) {
-            if (reads_back && !directory.ReadChunk(id, 0))
-              throw Error(ErrorCode::kSystem, "a new blob is damaged in " + directory.path());
-          },
-          [this, connection, request, failure, reads_back](const std::optional<Error>& read_failure) {
-            if (reads_back) store_.SetReadError(read_failure.has_value());
-            if (reads_back && read_failure) store_.AddFile({request.id});
-            HandleWrittenChunk(connection, request, request.id.CountChunks() - 1,
-                               reads_back ? read_failure : failure);
-          });
-    };
-  });
-}
-
-void WriteAcceptor::HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,
-                                       const std::optional<Error>& failure) {
-  const bool is_stored = !failure && index + 1 == request.id.CountChunks();
-  if (is_stored) {
-    store_.AddFile({request.id});
-    store_.RecordStoredField(request.field_name);
-  }
   const auto write = writes_.find(connection);
-  if (write == writes_.end() || write->second.request.write_id != request.write_id) return;
-  if (failure) {
-    const bool is_full = failure->code() == ErrorCode::kDiskFull;
-    if (is_full) store_.RecordRefusal(request.id.size, request.field_name);
-    EndWrite(connection, WriteReply{.status = is_full ? WriteReply::kFull : WriteReply::kFailed,
-                                    .message = failure->what()});
-  } else if (is_stored) {
-    EndWrite(connection, WriteReply{.status = WriteReply::kStored});
-  } else if (index + kUploadWindowChunkCount < request.id.CountChunks()) {
-    environment_.SendStoreMessage(
-        connection, WriteReply{request.write_id, WriteReply::kUpload, index + 1 + kUploadWindowChunkCount});
+  if (write == writes_.end() || !write->second.upload) return;
+  write->second.upload->chunks.push_back({upload.checksum, upload.tail});
+  ScheduleUpload(write->second.upload);
+  StartTasks();
+}
+
+void WriteAcceptor::ScheduleUpload(const std::shared_ptr<Upload>& upload) {
+  if (!std::exchange(upload->is_scheduled, true)) waiting_uploads_.push_back(upload);
+}
+
+void WriteAcceptor::StartTasks() {
+  for (; task_count_ < kMaxWriteTaskCount && !waiting_uploads_.empty(); ++task_count_) {
+    const auto steps = std::make_shared<std::vector<Step>>();
+    for (uint64_t size = 0; size < kUploadWindowSize && steps->size() < kMaxStepCount && !waiting_uploads_.empty();
+         waiting_uploads_.pop_front()) {
+      const std::shared_ptr<Upload>& upload = waiting_uploads_.front();
+      steps->push_back({upload, upload->written_count, std::exchange(upload->chunks, {})});
+      for (const BlobChunk& chunk : steps->back().chunks) size += chunk.contents.size();
+    }
+    const auto run_steps = [steps, reads_back = store_.has_read_error()](const BlobDirectory& directory) {
+      for (size_t index = 0; index < steps->size(); index += kCommitGroupSize)
+        RunSteps(directory, std::span(*steps).subspan(index, std::min(kCommitGroupSize, steps->size() - index)), reads_back);
+    };
+    store_.RunSyncTask(run_steps,
+                       [this, steps](const std::optional<Error>& failure) {
+                         --task_count_;
+                         FinishSteps(*steps, failure);
+                         StartTasks();
+                         StartWrites();
+                       });
   }
-  StartWrites();
+}
+
+void WriteAcceptor::RunSteps(const BlobDirectory& directory, std::span<Step> steps, bool reads_back) {
+  std::vector<Step*> last_steps;
+  std::vector<BlobDirectory::Writer*> writers;
+  for (Step& step : steps) {
+    Upload& upload = *step.upload;
+    uint64_t index = step.first_index;
+    step.failure = CatchError([&] {
+      for (const BlobChunk& chunk : step.chunks) {
+        if (!IsValidChunk(upload.id, index++, chunk))
+          throw Error(ErrorCode::kProtocol, "a chunk has a wrong checksum after its transfer to the gateway");
+        if (!upload.writer)
+          upload.writer = std::make_unique<BlobDirectory::Writer>(directory, upload.id, upload.writer_id);
+        upload.writer->AppendChunk(chunk);
+      }
+    });
+    if (step.failure || index < upload.id.CountChunks()) continue;
+    last_steps.push_back(&step);
+    writers.push_back(upload.writer.get());
+  }
+  const std::vector<std::optional<Error>> failures = BlobDirectory::Writer::CommitGroup(writers);
+  for (size_t index = 0; index < failures.size(); ++index) {
+    Step& step = *last_steps[index];
+    step.failure = failures[index];
+    step.is_committed = !step.failure;
+    step.is_read_back = step.is_committed && reads_back;
+    if (!step.is_read_back) continue;
+    step.failure = CatchError([&] {
+      if (!directory.ReadChunk(step.upload->id, 0))
+        throw Error(ErrorCode::kSystem, "a new blob is damaged in " + directory.path());
+    });
+  }
+  for (const Step& step : steps) {
+    if (step.failure) LogMessage(step.failure->what());
+    if (step.failure || step.is_committed || step.chunks.empty()) step.upload->writer.reset();
+  }
+}
+
+void WriteAcceptor::FinishSteps(const std::vector<Step>& steps, const std::optional<Error>& task_failure) {
+  std::vector<BlobId> committed_ids;
+  for (const Step& step : steps) {
+    Upload& upload = *step.upload;
+    const std::optional<Error>& failure = task_failure ? task_failure : step.failure;
+    upload.is_scheduled = false;
+    upload.written_count += step.chunks.size();
+    if (step.is_read_back) store_.SetReadError(failure.has_value());
+    if (step.is_committed) {
+      committed_ids.push_back(upload.id);
+      FinishUpload(upload, failure);
+    } else if (failure || step.chunks.empty()) {
+      store_.ReleaseSpace(upload.id.size);
+      FinishUpload(upload, failure);
+    } else {
+      if (upload.is_abandoned || !upload.chunks.empty()) ScheduleUpload(step.upload);
+      if (upload.is_abandoned || step.first_index + kUploadWindowChunkCount >= upload.id.CountChunks()) continue;
+      environment_.SendStoreMessage(upload.connection,
+                                    WriteReply{upload.write_id, WriteReply::kUpload,
+                                               upload.written_count + kUploadWindowChunkCount});
+    }
+  }
+  if (committed_ids.empty()) return;
+  // A listing that has missed the files must end before they are added.
+  store_.RunTask([](const BlobDirectory&) {},
+                 [this, committed_ids = std::move(committed_ids)](const std::optional<Error>&) {
+                   for (const BlobId& id : committed_ids) {
+                     store_.ReleaseSpace(id.size);
+                     store_.AddFile({id});
+                   }
+                 });
+}
+
+void WriteAcceptor::FinishUpload(const Upload& upload, const std::optional<Error>& failure) {
+  window_size_ -= upload.window_size;
+  if (upload.is_abandoned) return;
+  WriteReply reply{upload.write_id, WriteReply::kStored};
+  if (failure) {
+    reply.status = failure->code() == ErrorCode::kDiskFull ? WriteReply::kFull : WriteReply::kFailed;
+    reply.message = failure->what();
+    if (reply.status == WriteReply::kFull) store_.RecordRefusal(upload.id.size, upload.field_name);
+  } else {
+    store_.RecordStoredField(upload.field_name);
+  }
+  writes_.erase(upload.connection);
+  environment_.SendStoreMessage(upload.connection, reply);
 }
 
 void WriteAcceptor::HandleDirectWriteEnd(uint64_t connection, const DirectWriteEnd& end) {
   uint64_t reserved_size = 0;
   if (const auto write = writes_.find(connection); write != writes_.end()) {
-    if (std::exchange(write->second.is_reserved, false)) reserved_size = write->second.request.id.size;
+    if (std::exchange(write->second.is_direct, false)) reserved_size = write->second.request.id.size;
     if (end.is_stored) store_.RecordStoredField(write->second.request.field_name);
     EndWrite(connection);
   }
@@ -155,19 +205,16 @@ void WriteAcceptor::HandleDirectWriteEnd(uint64_t connection, const DirectWriteE
       });
 }
 
-void WriteAcceptor::EndWrite(uint64_t connection, const std::optional<WriteReply>& reply) {
-  auto entry = writes_.extract(connection);
+void WriteAcceptor::EndWrite(uint64_t connection) {
+  const auto entry = writes_.extract(connection);
   if (!entry) return;
-  Write& write = entry.mapped();
-  if (write.is_reserved) store_.ReleaseSpace(write.request.id.size);
-  if (write.upload) {
-    window_chunk_count_ -= CountWindowChunks(write.request.id);
-    store_.RunTask([upload = write.upload](const BlobDirectory&) { upload->writer.reset(); },
-                   [](const std::optional<Error>&) {});
-  }
-  if (!reply) return;
-  environment_.SendStoreMessage(connection,
-                                WriteReply{write.request.write_id, reply->status, 0, reply->message});
+  const Write& write = entry.mapped();
+  if (write.is_direct) store_.ReleaseSpace(write.request.id.size);
+  if (!write.upload) return;
+  write.upload->is_abandoned = true;
+  write.upload->chunks.clear();
+  ScheduleUpload(write.upload);
+  StartTasks();
 }
 
 }  // namespace metacomm
