@@ -1,6 +1,7 @@
 // Measures the results per second that one site's gateways store for workers without a shared file system.
-// The master and both gateways are the product's. The workers are its state machines, many to a process, behind
-// the tunnels of their hosts. Each member reads one stored field, sleeps, and stores a temporary field.
+// The master and both gateways are the product's. The workers are its state machines, many to a process,
+// behind the tunnels of their hosts. Each member reads one stored field, sleeps, and stores a temporary
+// field.
 //   store_load DIRECTORY [HOST_COUNT [FIELD_SIZE [MEDIAN_SECONDS [MEASURED_SECONDS]]]]
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -141,7 +142,6 @@ class LoadWorker : private WorkerEnvironment {
   }
 
   void StoreResult(uint64_t unit_id, double seconds) {
-   
     counters_.sleep_microseconds += std::lround(1e6 * seconds) * node_.needs().value().core_count;
     result_.assign(options_.field_size, static_cast<uint8_t>(unit_id));
     const auto start_write = [&](BlobId id, const std::string& field_name, const SharedBytes& contents) {
@@ -246,10 +246,11 @@ void PrintMeasurements(const Options& options, Counters& counters, std::span<con
     throw Error(ErrorCode::kSystem, "a process has ended");
   for (size_t index = 0; index < gateway_pids.size(); ++index) {
     const double loop_seconds = values[4 + 2 * index], seconds = values[5 + 2 * index];
-    fmt::print("gateway {}: its loop has {:.0f}% of a core and {:.0f} us for each result, other threads {:.0f} "
-               "us; {:.0f} MB\n",
-               index, 100 * loop_seconds / options.measured_seconds, 1e6 * loop_seconds / values[0],
-               1e6 * (seconds - loop_seconds) / values[0], ReadPeakMegabytes(gateway_pids[index]));
+    fmt::print(
+        "gateway {}: its loop has {:.0f}% of a core and {:.0f} us for each result, other threads {:.0f} "
+        "us; {:.0f} MB\n",
+        index, 100 * loop_seconds / options.measured_seconds, 1e6 * loop_seconds / values[0],
+        1e6 * (seconds - loop_seconds) / values[0], ReadPeakMegabytes(gateway_pids[index]));
   }
   fmt::print("a write takes {:.1f} ms; members have {:.0f}% of the cores' time\n{:.0f} results/s\n",
              values[2] / values[1] / 1e3,

@@ -69,10 +69,15 @@ void HostPacker::SurveyHosts() {
   open_hosts_.clear();
   prefetching_workers_.clear();
   capacity_ = {};
-  for (auto& [id, worker] : pool_.workers()) {
+  auto entry = host_indices_.end();  // Of the previous worker's host.
+  pool_.ForEachWorker([&](Worker& worker) {
     const HostDescription& description = worker.host_description;
-    const auto [entry, is_new] = host_indices_.try_emplace(description.id, hosts_.size());
-    Host& host = is_new ? hosts_.emplace_back() : hosts_[entry->second];
+    if (entry == host_indices_.end() || entry->first != description.id)
+      entry = host_indices_.try_emplace(description.id, hosts_.size()).first;
+    if (entry->second == hosts_.size())
+      hosts_.emplace_back().busy_workers.reserve(
+          std::min<uint64_t>(description.size.core_count, kMaxCoreCount));
+    Host& host = hosts_[entry->second];
     if (description.size.core_count == 0) {
       host.size.core_count += worker.connection ? cores_per_worker_ : 0;
     } else {
@@ -93,7 +98,7 @@ void HostPacker::SurveyHosts() {
     } else if (is_usable && worker.requested_count > 0) {
       host.idle_workers.push_back(&worker);
     }
-  }
+  });
   for (Host& host : hosts_) {
     if (host.usable_worker == nullptr) continue;
     capacity_.Add(host.size);
@@ -128,6 +133,15 @@ double HostPacker::EstimateRemainingSeconds(const Worker& worker, TimePoint now)
   const double error_share =
       worker.duration_group ? std::min(selector_.GetLikelyRatio(worker.duration_group->rank) - 1, 1.0) : 1;
   return std::max(worker.predicted_seconds - age, error_share * age / 4);
+}
+
+void HostPacker::UpdateEnds(Host& host, TimePoint now) {
+  if (host.ends.size() == host.busy_workers.size()) return;
+  step_count_ += (host.busy_workers.size() - host.ends.size()) / 2;
+  host.ends.reserve(host.busy_workers.size());
+  for (const Worker* worker : std::span(host.busy_workers).subspan(host.ends.size()))
+    host.ends.emplace_back(EstimateRemainingSeconds(*worker, now), GetAmounts(*worker));
+  std::ranges::sort(host.ends);
 }
 
 HostPacker::Entry HostPacker::MakeEntry(const UnitClass& unit_class, UnitState source, RangeSet units,
@@ -463,14 +477,10 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
     Reservation reservation;
   };
   std::vector<Candidate> candidates;
-  std::vector<std::pair<double, ResourceAmounts>> ends;
   for (Host& host : hosts_) {
     if (host.usable_worker == nullptr || host.reservation || !host.size.Covers(entry.amounts)) continue;
-    ends.clear();
-    for (const Worker* worker : host.busy_workers)
-      ends.emplace_back(EstimateRemainingSeconds(*worker, now), GetAmounts(*worker));
-    step_count_ += ends.size() / 2;
-    std::ranges::sort(ends);
+    UpdateEnds(host, now);
+    ++step_count_;
     Reservation reservation{entry.unit_class.priority, 0, host.GetFree()};
     ResourceAmounts used = host.used;
     double lacking_share = 0;
@@ -480,7 +490,8 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
         lacking_share +=
             1 - static_cast<double>(reservation.spare.*member) / static_cast<double>(entry.amounts.*member);
     }
-    for (auto end = ends.begin(); end != ends.end() && !reservation.spare.Covers(entry.amounts); ++end) {
+    for (auto end = host.ends.begin(); end != host.ends.end() && !reservation.spare.Covers(entry.amounts);
+         ++end) {
       used.Subtract(end->second);
       reservation = {reservation.priority, end->first, host.size};
       reservation.spare.Subtract(used);
@@ -564,10 +575,8 @@ Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, Ti
   const std::vector<Entry> entries = ListEntries(starts_copies, now);
   reserved_store_size_ = 0;
   lacks_store_room_ = false;
-  if (!directive_.store_limits.empty()) {
-    for (const auto& [unit_class, units] : state_.classes().SplitUnits(state_.leases()[kStarted]))
-      ReserveStore(unit_class, units.size());
-  }
+  for (const auto& [unit_class, units] : state_.started_classes().classes())
+    ReserveStore(unit_class, units.size());
   size_t reserving_count = 0;
   bool is_blocked = false;  // For want of resources that prefetching would keep from an entry.
   for (const Entry& entry : entries) {

@@ -56,6 +56,8 @@ class HostPacker {
     const Worker* usable_worker = nullptr;
     std::vector<Worker*> idle_workers, busy_workers;  // The last idle one is the next to get a unit.
     std::optional<Reservation> reservation;
+    // The remaining seconds and the amounts of busy_workers, in ascending order. Outdated if it is shorter.
+    std::vector<std::pair<double, ResourceAmounts>> ends;
 
     ResourceAmounts GetFree() const;
     bool CanStart(const ResourceNeeds& needs, const ResourceAmounts& amounts) const;
@@ -69,6 +71,7 @@ class HostPacker {
   // Starts units out of turn on the hosts for which the next ones are too long.
   void FillGaps(uint64_t& startable_count, TimePoint now);
   double EstimateRemainingSeconds(const Worker& worker, TimePoint now) const;
+  void UpdateEnds(Host& host, TimePoint now);
   double PredictSeconds(const UnitClass& unit_class, uint64_t unit_id) const;
   RangeSet SelectUnits(const Entry& entry, uint64_t count) const;
   // Keeps those of the first group that has enough for the entry's nodes, unless no group ever has.

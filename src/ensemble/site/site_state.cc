@@ -44,10 +44,13 @@ void SiteState::SetState(RangeSet units, UnitState state) {
   if (units.empty()) return;
   pending_mirror_.changed_units.Insert(units);
   leases_.SetState(units, state);
-  if (has_classes_ && state == kQueued) {
-    queued_classes_.SetClasses(classes_.SplitUnits(units));
-  } else {
-    queued_classes_.Erase(units);
+  for (const auto& [index, indexed_state] :
+       {std::pair(&queued_classes_, kQueued), {&started_classes_, kStarted}}) {
+    if (has_classes_ && state == indexed_state) {
+      index->SetClasses(classes_.SplitUnits(units));
+    } else {
+      index->Erase(units);
+    }
   }
   if (state >= kStarted) return;
   units.Erase(inputs_.units());
@@ -61,6 +64,7 @@ void SiteState::SetClasses(const UnitClasses& classes) {
   classes_.SetClasses(classes);
   for (const auto& [unit_class, units] : classes) {
     queued_classes_.SetClass(units.Intersect(leases_[kQueued]), unit_class);
+    started_classes_.SetClass(units.Intersect(leases_[kStarted]), unit_class);
     unmirrored_class_units_.Insert(units);
     ++class_version_;
   }
@@ -68,13 +72,17 @@ void SiteState::SetClasses(const UnitClasses& classes) {
 
 void SiteState::IndexQueue() {
   queued_classes_ = {};
-  if (has_classes_) queued_classes_.SetClasses(classes_.SplitUnits(leases_[kQueued]));
+  started_classes_ = {};
+  if (!has_classes_) return;
+  queued_classes_.SetClasses(classes_.SplitUnits(leases_[kQueued]));
+  started_classes_.SetClasses(classes_.SplitUnits(leases_[kStarted]));
 }
 
 void SiteState::RemoveLease(const RangeSet& units) {
   const RangeSet leased_units = units.Intersect(leases_.units());
   leases_.Erase(leased_units);
   queued_classes_.Erase(leased_units);
+  started_classes_.Erase(leased_units);
   pending_mirror_.changed_units.Insert(leased_units);
 }
 

@@ -35,7 +35,7 @@ class SiteState {
   void RemoveLease(const RangeSet& units);
   // From the first call on, has_classes is true. Every gateway also calls it for its stored classes.
   void SetClasses(const UnitClasses& classes);
-  // Makes queued_classes valid after changes by ApplyMirror.
+  // Makes queued_classes and started_classes valid after changes by ApplyMirror.
   void IndexQueue();
   AttemptRecord& ModifyAttempts(uint64_t unit_id);
   void ClearAttempts(const RangeSet& units);
@@ -90,6 +90,8 @@ class SiteState {
   const UnitClassIndex& classes() const { return classes_; }
   // Of the units in kQueued, while has_classes.
   const UnitClassIndex& queued_classes() const { return queued_classes_; }
+  // Likewise, of those in kStarted.
+  const UnitClassIndex& started_classes() const { return started_classes_; }
   // Changes with each new class of a unit.
   uint64_t class_version() const { return class_version_; }
   const InputStore& inputs() const { return inputs_; }
@@ -117,7 +119,7 @@ class SiteState {
 
   EnsembleDescription ensemble_;
   UnitTable<UnitState> leases_;
-  UnitClassIndex classes_, queued_classes_;
+  UnitClassIndex classes_, queued_classes_, started_classes_;
   RangeSet unmirrored_class_units_;
   bool has_classes_ = false;
   uint64_t class_version_ = 0;

@@ -13,6 +13,7 @@ void WorkerPool::SetConnection(Worker& worker, std::optional<uint64_t> connectio
 
 WorkerPool::Worker& WorkerPool::AttachWorker(uint64_t connection, const ClientIdentity& identity) {
   const ProcessId id{identity.rank, identity.incarnation};
+  ordered_workers_.clear();
   Worker& worker = workers_.try_emplace(id, Worker{id, identity.host, &breakers_[id.rank]}).first->second;
   SetConnection(worker, connection);
   return worker;
@@ -43,12 +44,14 @@ void WorkerPool::RemoveWorker(const ProcessId& id) {
   const bool has_history =
       worker->breaker->failure_score > 0 || worker->breaker->threshold != kBreakerThreshold;
   workers_.erase(ProcessId(id));
+  ordered_workers_.clear();
   // Each allocation brings new ranks, and a check visits every breaker.
   const auto other = workers_.lower_bound({rank, 0});
   if (!has_history && (other == workers_.end() || other->first.rank != rank)) breakers_.erase(rank);
 }
 
 void WorkerPool::RemoveDetachedBefore(TimePoint time) {
+  ordered_workers_.clear();
   std::erase_if(workers_, [&](const auto& entry) {
     return !entry.second.connection && entry.second.detach_time < time;
   });

@@ -18,28 +18,11 @@ class WorkerPool {
     std::string host;
     CircuitBreaker* breaker = nullptr;
     std::optional<uint64_t> connection;
-    RangeSet units;            // Assigned and not yet delivered or returned.
-    RangeSet discarded_units;  // By a generation since their assignment. Their failures do not count.
+    RangeSet units;  // Assigned and not yet delivered or returned.
     uint32_t requested_count = 0;
-    uint64_t execution_id = 0;  // Changes with start_time.
-    TimePoint start_time;       // Of its running unit, that unit's latest checkpoint, or its idle time.
-    TimePoint detach_time;
-    RangeSet urgent_units;       // Re-issued to it at assignment_time.
-    RangeSet unconfirmed_units;  // Those, until its next message.
-    RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
-    RangeSet copied_units;       // Of its latest assignment, which also run elsewhere.
-    TimePoint assignment_time;
-    TimePoint description_time;  // When the latest description has probably arrived.
     bool is_draining = false;
-    bool is_running_canary = false;
-    RangeSet failed_units;                      // In this process.
-    std::optional<FenceRequest> fence_request;  // Of its running unit, as of its latest progress.
-    uint64_t hang_check_id = 0;                 // The execution_id for which it has got an idle_timeout.
-    std::optional<TimePoint> deadline;
-    Duration time_limit = Duration::max();
-    std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.
-    Duration checkpoint_progress{};        // Of its running unit, at start_time.
-
+    TimePoint start_time;            // Of its running unit, that unit's latest checkpoint, or its idle time.
+    Duration checkpoint_progress{};  // Of its running unit, at start_time.
     HostDescription host_description;
     // Of its latest units, if the site has had classes.
     std::optional<ResourceNeeds> needs;
@@ -48,6 +31,24 @@ class WorkerPool {
     // While it holds `needs` for a unit of another host: the worker of that unit, unless that is unknown.
     std::optional<ProcessId> leader;
     bool is_invited = false;  // It has got the leader's NodeInvitation.
+
+    // ForEachWorker prefetches the members above, which each pass of HostPacker reads.
+    RangeSet discarded_units;   // By a generation since their assignment. Their failures do not count.
+    uint64_t execution_id = 0;  // Changes with start_time.
+    TimePoint detach_time;
+    RangeSet urgent_units;       // Re-issued to it at assignment_time.
+    RangeSet unconfirmed_units;  // Those, until its next message.
+    RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
+    RangeSet copied_units;       // Of its latest assignment, which also run elsewhere.
+    TimePoint assignment_time;
+    TimePoint description_time;  // When the latest description has probably arrived.
+    bool is_running_canary = false;
+    RangeSet failed_units;                      // In this process.
+    std::optional<FenceRequest> fence_request;  // Of its running unit, as of its latest progress.
+    uint64_t hang_check_id = 0;                 // The execution_id for which it has got an idle_timeout.
+    std::optional<TimePoint> deadline;
+    Duration time_limit = Duration::max();
+    std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.
 
     Duration GetRunningTime(TimePoint now) const { return (connection ? now : detach_time) - start_time; }
     // A worker with no units and no request is held up, for example by its results or by shared files.
@@ -102,6 +103,27 @@ class WorkerPool {
   HostCounts CountHosts() const;
   std::vector<QuarantinedWorkers> ListQuarantinedWorkers() const;
   RangeSet GetAssignedUnits() const;
+  // Calls `visit` for each worker in the order of workers(), several times as fast as a loop over that map
+  // once it exceeds the processor's caches. `visit` must not add or remove a worker.
+  template <typename Function>
+  void ForEachWorker(Function&& visit) {
+    constexpr size_t kPrefetchDistance = 8, kCacheLineSize = 64;
+    if (ordered_workers_.empty()) {
+      for (auto& [id, worker] : workers_) ordered_workers_.push_back(&worker);
+    }
+    for (size_t index = 0; index < ordered_workers_.size(); ++index) {
+      if (index + kPrefetchDistance < ordered_workers_.size()) {
+        const Worker& next = *ordered_workers_[index + kPrefetchDistance];
+        const auto* const end = reinterpret_cast<const char*>(&next.discarded_units);
+        for (const auto* line = reinterpret_cast<const char*>(&next.breaker); line < end;
+             line += kCacheLineSize)
+          __builtin_prefetch(line);
+        __builtin_prefetch(ordered_workers_[index + kPrefetchDistance / 2]->breaker);
+      }
+      visit(*ordered_workers_[index]);
+    }
+  }
+  // Only the pool adds and removes elements.
   std::map<ProcessId, Worker>& workers() { return workers_; }
   std::map<Rank, CircuitBreaker>& breakers() { return breakers_; }
 
@@ -111,6 +133,7 @@ class WorkerPool {
   const SiteDirective& directive_;
   const SchedulerTimings& timings_;
   std::map<ProcessId, Worker> workers_;
+  std::vector<Worker*> ordered_workers_;  // Empty if it is outdated.
   std::unordered_map<uint64_t, Worker*> workers_by_connection_;
   std::map<Rank, CircuitBreaker> breakers_;
   std::deque<ProcessId> waiting_;

@@ -36,7 +36,7 @@ class ChunkRouter {
     bool is_asking = false;
     bool has_skipped_sibling = false, has_skipped_site = false;  // One that may have the original.
     bool has_unread_store = false;  // One that may have the original has failed, or is on no gateway's host.
-    bool is_queued = false;  // In the ReadQueue of each waiter.
+    bool is_queued = false;         // In the ReadQueue of each waiter.
     uint64_t read_id = 0;           // Nonzero while the disk is read.
     std::optional<TimePoint> retry_time;
   };

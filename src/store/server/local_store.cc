@@ -15,8 +15,9 @@ constexpr uint64_t kMaxSpareDiskSize = uint64_t{1} << 30;
 LocalStore::LocalStore(const ProcessContext& context, std::string path, StoreEnvironment& environment)
     : context_(context), path_(std::move(path)), environment_(environment) {}
 
-StoreEnvironment::DiskTask LocalStore::MakeDiskTask(std::function<void(const BlobDirectory&)> task,
-                                                    std::function<void(const std::optional<Error>&)> complete) {
+StoreEnvironment::DiskTask LocalStore::MakeDiskTask(
+    std::function<void(const BlobDirectory&)> task,
+    std::function<void(const std::optional<Error>&)> complete) {
   return [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) mutable {
     const std::optional<Error> failure = CatchError([&] {
       if (!context_.job.sites[context_.site].store_directory.empty()) environment_.ClaimDirectory(path_);
@@ -30,8 +31,8 @@ StoreEnvironment::DiskTask LocalStore::MakeDiskTask(std::function<void(const Blo
 void LocalStore::RunTask(std::function<void(const BlobDirectory&)> task,
                          std::function<void(const std::optional<Error>&)> complete) {
   if (task_count_++ == 0) task_progress_time_ = environment_.GetTime();
-  environment_.RunDiskTask(
-      MakeDiskTask(std::move(task), [this, complete = std::move(complete)](const std::optional<Error>& failure) {
+  environment_.RunDiskTask(MakeDiskTask(
+      std::move(task), [this, complete = std::move(complete)](const std::optional<Error>& failure) {
         --task_count_;
         task_progress_time_ = environment_.GetTime();
         complete(failure);

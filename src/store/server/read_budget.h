@@ -32,7 +32,9 @@ class ReadBudget {
   };
 
   size_t GetUsedSize() const { return *used_size_; }
-  std::shared_ptr<Reservation> Reserve(size_t size) { return std::make_shared<Reservation>(used_size_, size); }
+  std::shared_ptr<Reservation> Reserve(size_t size) {
+    return std::make_shared<Reservation>(used_size_, size);
+  }
 
  private:
   std::shared_ptr<std::atomic<size_t>> used_size_ = std::make_shared<std::atomic<size_t>>(0);

@@ -13,7 +13,8 @@ constexpr uint64_t kUploadWindowChunkCount = 8;
 constexpr uint64_t kUploadWindowSize = kUploadWindowChunkCount * kBlobChunkSize;
 // The windows of all uploads, and so a gateway's buffers for them.
 constexpr uint64_t kMaxTotalWindowSize = uint64_t{64} << 20;
-// Each task has a thread. Together they must outlast a long turn of the event loop (journal/gateway-store-rate.md).
+// Each task has a thread. Together they must outlast a long turn of the event loop
+// (journal/gateway-store-rate.md).
 constexpr size_t kMaxWriteTaskCount = 8, kMaxStepCount = 128;
 // A task has this many open files.
 constexpr size_t kCommitGroupSize = 32;
@@ -46,10 +47,10 @@ void WriteAcceptor::StartWrite(uint64_t connection) {
   WriteRequest& request = write.request;
   if (!store_.ReserveSpace(request.id.size, request.field_name)) {
     const StoreUsage usage = store_.GetUsage();
-    environment_.SendStoreMessage(
-        connection,
-        WriteReply{request.write_id, WriteReply::kFull, 0,
-                   fmt::format("{} of {} are in use", FormatSize(usage.used_size), FormatSize(usage.capacity))});
+    environment_.SendStoreMessage(connection,
+                                  WriteReply{request.write_id, WriteReply::kFull, 0,
+                                             fmt::format("{} of {} are in use", FormatSize(usage.used_size),
+                                                         FormatSize(usage.capacity))});
     return EndWrite(connection);
   }
   write.is_direct = MayWriteDirectly(request);
@@ -60,7 +61,8 @@ void WriteAcceptor::StartWrite(uint64_t connection) {
   window_size_ += window_size;
   write.upload = std::make_shared<Upload>(
       Upload{connection, request.write_id, ++next_writer_id_, window_size, request.id, request.field_name});
-  if (!request.tail.empty()) return HandleChunk(connection, {request.checksum, std::exchange(request.tail, {})});
+  if (!request.tail.empty())
+    return HandleChunk(connection, {request.checksum, std::exchange(request.tail, {})});
   environment_.SendStoreMessage(connection,
                                 WriteReply{request.write_id, WriteReply::kUpload, kUploadWindowChunkCount});
 }
@@ -81,7 +83,8 @@ void WriteAcceptor::ScheduleUpload(const std::shared_ptr<Upload>& upload) {
 void WriteAcceptor::StartTasks() {
   for (; task_count_ < kMaxWriteTaskCount && !waiting_uploads_.empty(); ++task_count_) {
     const auto steps = std::make_shared<std::vector<Step>>();
-    for (uint64_t size = 0; size < kUploadWindowSize && steps->size() < kMaxStepCount && !waiting_uploads_.empty();
+    for (uint64_t size = 0;
+         size < kUploadWindowSize && steps->size() < kMaxStepCount && !waiting_uploads_.empty();
          waiting_uploads_.pop_front()) {
       const std::shared_ptr<Upload>& upload = waiting_uploads_.front();
       steps->push_back({upload, upload->written_count, std::exchange(upload->chunks, {})});
@@ -89,15 +92,16 @@ void WriteAcceptor::StartTasks() {
     }
     const auto run_steps = [steps, reads_back = store_.has_read_error()](const BlobDirectory& directory) {
       for (size_t index = 0; index < steps->size(); index += kCommitGroupSize)
-        RunSteps(directory, std::span(*steps).subspan(index, std::min(kCommitGroupSize, steps->size() - index)), reads_back);
+        RunSteps(directory,
+                 std::span(*steps).subspan(index, std::min(kCommitGroupSize, steps->size() - index)),
+                 reads_back);
     };
-    store_.RunSyncTask(run_steps,
-                       [this, steps](const std::optional<Error>& failure) {
-                         --task_count_;
-                         FinishSteps(*steps, failure);
-                         StartTasks();
-                         StartWrites();
-                       });
+    store_.RunSyncTask(run_steps, [this, steps](const std::optional<Error>& failure) {
+      --task_count_;
+      FinishSteps(*steps, failure);
+      StartTasks();
+      StartWrites();
+    });
   }
 }
 
@@ -154,10 +158,11 @@ void WriteAcceptor::FinishSteps(const std::vector<Step>& steps, const std::optio
       FinishUpload(upload, failure);
     } else {
       if (upload.is_abandoned || !upload.chunks.empty()) ScheduleUpload(step.upload);
-      if (upload.is_abandoned || step.first_index + kUploadWindowChunkCount >= upload.id.CountChunks()) continue;
-      environment_.SendStoreMessage(upload.connection,
-                                    WriteReply{upload.write_id, WriteReply::kUpload,
-                                               upload.written_count + kUploadWindowChunkCount});
+      if (upload.is_abandoned || step.first_index + kUploadWindowChunkCount >= upload.id.CountChunks())
+        continue;
+      environment_.SendStoreMessage(
+          upload.connection,
+          WriteReply{upload.write_id, WriteReply::kUpload, upload.written_count + kUploadWindowChunkCount});
     }
   }
   if (committed_ids.empty()) return;
