@@ -356,7 +356,9 @@ def test_one_long_result_does_not_inflate_the_export(workspace, options):
     lengths = [100_000 if unit == 7 else 3 for unit in range(100)]
     workspace.write_file("members.csv", "length\n" + "".join(f"{length}\n" for length in lengths))
     job = workspace.run_job(
-        "seq", "{length}", options=["--table", "members.csv", "--discard-stdout", "--output-column", "v=-"]
+        "seq",
+        "{length}",
+        options=["--table", "members.csv", "--discard-stdout", "--output-column", "v=-,shape=N"],
     )
     dataset = job.export_dataset(*options)
     values = dataset.v.values.ravel()

@@ -30,6 +30,7 @@ struct StageView {
   ResultReader reader;
   RangeSet skipped_units, blocked_units;
   RangeSet provisional_units;  // Among the saved and the skipped ones.
+  RangeSet incomplete_units;   // Likewise. They derive from a group that has left out failed or blocked rows.
 };
 
 // A snapshot of an output directory: the log, the table of a table run, and the names of the sites.

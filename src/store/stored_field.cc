@@ -261,6 +261,10 @@ Bytes RestoreResultWithMissingValues(const Type& type, ByteView packed) {
   return RestoreResult(type, packed, make_value, {});
 }
 
+uint64_t GetStoredValueSize(const Field& field, const BlobReference& reference) {
+  return reference.id.size - field.attributes.at(kBlobTypeAttribute).size() / 2 - kTypeSizeSize;
+}
+
 TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blob) {
   const std::vector<ByteView> values = SplitRecord(type, packed);
   std::vector<Field> logged_fields;

@@ -33,6 +33,8 @@ struct StoredField {
 };
 // The references of a logged result. It reads no blob.
 std::vector<StoredField> ListStoredFields(const Type& type, ByteView packed);
+// The size of FieldValue::bytes for the logged `field`, which has `reference`. It reads no blob.
+uint64_t GetStoredValueSize(const Field& field, const BlobReference& reference);
 
 // One field and its coordinates.
 struct FieldValue {

@@ -24,7 +24,7 @@ struct SummaryAxis {
 // By SummaryVariable::axis_name; without those that have no values.
 std::map<std::string, SummaryAxis> DefineAxes(NetcdfFile& file, NameAllocator& names,
                                               const SummaryDefinition& definition,
-                                              const RangeSet& omitted_units) {
+                                              const SummaryUnits& units) {
   std::map<std::string, SummaryAxis> axes;
   const auto define_axis = [&]<typename Number>(const char* name, const char* long_name,
                                                 const std::vector<Number>& values) {
@@ -44,9 +44,14 @@ std::map<std::string, SummaryAxis> DefineAxes(NetcdfFile& file, NameAllocator& n
   define_axis("return_period", "return period in years", definition.return_periods);
   define_axis("rank", "rank from the largest value",
               std::vector<int64_t>(definition.ranks.begin(), definition.ranks.end()));
-  std::vector<int64_t> omitted_rows;
-  omitted_units.ForEach([&](uint64_t unit_id) { omitted_rows.push_back(static_cast<int64_t>(unit_id)); });
-  define_axis("omitted_row", "failed or blocked row that the summary leaves out", omitted_rows);
+  const auto list_rows = [](const RangeSet& unit_ids) {
+    std::vector<int64_t> rows;
+    unit_ids.ForEach([&](uint64_t unit_id) { rows.push_back(static_cast<int64_t>(unit_id)); });
+    return rows;
+  };
+  define_axis("omitted_row", "failed or blocked row that the summary leaves out", list_rows(units.omitted));
+  define_axis("incomplete_row", "row that derives from a group with omitted failed or blocked rows",
+              list_rows(units.incomplete));
   return axes;
 }
 
@@ -184,7 +189,7 @@ void WriteNetcdfSummaries(RunResults& results, const SummarySet& summaries,
   NetcdfFile file(path);
   NameAllocator names;
   const std::map<std::string, SummaryAxis> axes =
-      DefineAxes(file, names, summaries.options.definition, summaries.units.omitted);
+      DefineAxes(file, names, summaries.options.definition, summaries.units);
   WriteSummaryAttributes(summaries, file);
   const std::vector<VariablePlan> plans =
       DefineSharedCoordinates(results, ListCoordinateSources(summaries), netcdf_options, file, names);

@@ -7,10 +7,11 @@
 
 namespace metacomm {
 
-// The units that pass a summary's conditions. Only a stage of a study has the last two kinds.
+// The units that pass a summary's conditions. Only a stage of a study has others than saved ones.
 struct SummaryUnits {
   RangeSet saved, skipped;
-  RangeSet omitted;  // Failed or blocked, with allow_failures.
+  RangeSet omitted;     // Failed or blocked, with allow_failures.
+  RangeSet incomplete;  // Among the others: see StudyState::ListIncompleteMembers.
 };
 
 // The members with values come first, in the order of their first units. Those without follow: skipped units,

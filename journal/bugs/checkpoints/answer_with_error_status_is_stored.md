@@ -1,21 +1,20 @@
-# Answer with error status is stored
+# Answer with an error status is stored
 
-Class: wrong answer. Found by: a tester of the fixes (members).
+Class: wrong answer. Found by: a tester.
 Test: `tests/cases/bugs/checkpoints/answer_with_error_status_is_stored.sh`.
 
 ## Symptom
 
-A model fails with status 1 between its two restart files, while it answers `--checkpoint-signal`. The mixed files are
-stored.
+A model raised an exception between its two restart files. Files of two days were stored, and the result was wrong.
 
 ## Cause
 
-Any status below 128 counts as an answer, since some models answer with a status such as 85.
+Only another signal made an answer to `--checkpoint-signal` a failed one.
 
 ## Fix
 
-Open. To avoid it: add `--checkpoint-commit`.
+Every status but 0 and 128 plus the signal's number fails the answer, also without the observer. The status of the run has a warning.
 
 ## Cost
 
-None.
+A model that answers with several files and a status such as 75 gets no checkpoint, unless a `--checkpoint-commit` file commits it.

@@ -1,20 +1,21 @@
-# Exit trap of wrapper counts as answer
+# EXIT trap of a wrapper counts as an answer
 
-Class: wrong answer. Found by: a tester of the fixes (members).
+Class: wrong answer. Found by: a tester.
 Test: `tests/cases/bugs/checkpoints/exit_trap_of_wrapper_counts_as_answer.sh`.
 
 ## Symptom
 
-Bash with an EXIT trap catches `--checkpoint-signal` only to die, between two restart files. They are stored.
+bash with an EXIT trap died of the signal between two writes. Files of two days were stored, and the result was wrong.
 
 ## Cause
 
-A death by that signal counts as an answer, even if no process has exited by itself.
+bash then catches the signal only to clean up, and the death of a process with a handler counted as its answer.
 
 ## Fix
 
-Open. To avoid it: add `--checkpoint-commit`.
+Deaths by the signal are an answer only if those processes, or children that they have started since, have changed a file of the checkpoint.
+Otherwise it is `SignalAnswer::kEmpty`, which another node's complete answer outweighs.
 
 ## Cost
 
-None.
+None. A write that bash begins between the signal's delivery and its next test of that signal, or an EXIT trap that changes a checkpoint file, still counts.

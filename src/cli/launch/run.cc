@@ -9,6 +9,7 @@
 #include "cli/launch/study_options.h"
 #include "cli/launch/table_options.h"
 #include "cli/results/lost_fields.h"
+#include "cli/results/output_lengths.h"
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/job_outcome.h"
@@ -127,8 +128,11 @@ CommandAction DefineRun(CLI::App& command) {
     if (options.join_live_run) options.join_live_run(options);
     const int exit_status =
         HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
+    const bool has_equal_lengths =
+        exit_status != kExitSuccess || CheckOutputLengths(options.output_directory);
     if (UpdateSummaryFiles(options.output_directory, exit_status) != kExitSuccess) return exit_status;
-    return CheckStoredFieldsExist(options.output_directory) ? exit_status : int{kExitFailure};
+    return CheckStoredFieldsExist(options.output_directory) && has_equal_lengths ? exit_status
+                                                                                 : int{kExitFailure};
   };
 }
 

@@ -64,6 +64,7 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& parsed_study, b
   if (!stored) return;
   const auto study = std::make_shared<StudyDefinition>(*parsed_study);
   InheritStageChecksums(*study, *stored);
+  SetReaderVersion(*study, stored->stages[0].job.definition.reader_version);
   const auto has_logged_rows = [study, directory] {
     const std::optional<LogState> state = ReadLogState(directory);
     return state && !FindExtendedStage(*study, state->job->attributes);
@@ -140,15 +141,16 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
 
   options.program = MakeStudyProgram(*study);
   DeployToSites(options.config, options.program);
-  options.prepare =
-      [study, resume = StudyResumeOptions{may_append, options.accepts_changes, file_options.site_names},
-       adopts_run = options.adopts_run](const Path& directory) mutable {
-        resume.adopted_lineage = adopts_run ? FindAdoptedLineage(directory) : std::nullopt;
-        RefuseForeignSummaries(*study, directory);
-        InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
-        StoreInputFiles(MergeStageFiles(*study), directory);
-        StoreRankProgram(MakeStudyProgram(*study), directory);
-      };
+  options.prepare = [study,
+                     resume = StudyResumeOptions{may_append, options.accepts_changes, file_options.site_names,
+                                                 options.recomputes},
+                     adopts_run = options.adopts_run](const Path& directory) mutable {
+    resume.adopted_lineage = adopts_run ? FindAdoptedLineage(directory) : std::nullopt;
+    RefuseForeignSummaries(*study, directory);
+    InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
+    StoreInputFiles(MergeStageFiles(*study), directory);
+    StoreRankProgram(MakeStudyProgram(*study), directory);
+  };
   options.match_live_program = [study](const Path& directory) {
     const std::optional<StudyDefinition> stored = LoadStudy(directory);
     return stored ? MatchRunningStudy(*study, *stored) : MakeStudyProgram(*study);

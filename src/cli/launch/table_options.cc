@@ -75,6 +75,7 @@ void JoinLiveTableRun(const std::shared_ptr<TableJob>& job, const CheckpointOpti
   const std::optional<LaunchPlan> live_plan = FindLivePlan(directory);
   const std::optional<TableJob> stored = live_plan ? LoadTableJob(directory) : std::nullopt;
   if (!stored) return;
+  job->definition.reader_version = stored->definition.reader_version;
   if (job->definition.command == stored->definition.command) RefuseChangedRows(*job, *stored, directory);
   if (job->members.row_count() == stored->members.row_count() && !options.accepts_changes) {
     IgnoreAddedFiles(*job, *stored);

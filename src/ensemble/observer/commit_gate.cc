@@ -142,7 +142,8 @@ CommitStatus CommitGate::AnswerRequest(const CommitRequest& request) {
 void CommitGate::EndAttempt() {
   if (!rule_) return;
   should_hold_ = holds_commit_ = is_frozen_ = false;
-  is_signaled_ = has_failed_answer_ = has_deferred_termination_ = false;
+  is_signaled_ = has_answer_ = has_failed_answer_ = has_deferred_termination_ = false;
+  unsignaled_threads_.clear();
   answering_programs_.clear();
   answered_programs_.clear();
   ReleaseThreads();
@@ -158,7 +159,8 @@ void CommitGate::EndAttempt() {
 SignalAnswer CommitGate::GetAnswer() const {
   if (!is_signaled_) return SignalAnswer::kNone;
   if (!answering_programs_.empty()) return SignalAnswer::kPending;
-  return has_failed_answer_ ? SignalAnswer::kFailed : SignalAnswer::kComplete;
+  if (has_failed_answer_) return SignalAnswer::kFailed;
+  return has_answer_ ? SignalAnswer::kComplete : SignalAnswer::kEmpty;
 }
 
 bool CommitGate::IsRepeatedProgram(pid_t thread_id) const {
@@ -230,6 +232,7 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
 
 void CommitGate::StartMutation(pid_t thread_id, Mutation mutation) {
   is_committed_ = false;
+  has_answer_ |= is_signaled_ && !unsignaled_threads_.contains(thread_id);
   running_calls_[thread_id] = std::move(mutation);
 }
 
@@ -294,20 +297,26 @@ bool CommitGate::DefersTermination() const {
 // The other processes are about to get it too.
 void CommitGate::RecordSignal(int signal_number) {
   if (!rule_ || signal_number != rule_->signal_number || is_signaled_) return;
+  unsignaled_threads_.clear();
   for (const pid_t thread_id : callbacks_.list_threads()) {
-    if (IsThreadOf(thread_id, thread_id) && HasSignalHandler(thread_id, signal_number))
+    if (!HasSignalHandler(thread_id, signal_number)) {
+      unsignaled_threads_.insert(thread_id);
+    } else if (IsThreadOf(thread_id, thread_id)) {
       answering_programs_[thread_id] = ReadProcessLink(thread_id, "exe");
+    }
   }
   is_signaled_ = !answering_programs_.empty();
 }
 
-// A model may answer with the status 128 plus the signal's number, and the signal may end its wrapper.
+// A model may answer with the status 128 plus the signal's number. A death by the signal is no answer by
+// itself: bash and some runtime libraries catch it only to clean up.
 void CommitGate::RecordExit(pid_t thread_id, int status) {
   const auto program = answering_programs_.extract(thread_id);
   if (!program) return;
   answered_programs_.insert(program.mapped());
-  const int ending_signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
-  has_failed_answer_ |= ending_signal > 0 && ending_signal < NSIG && ending_signal != rule_->signal_number;
+  const int code = WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+  has_answer_ |= !WIFSIGNALED(status);
+  has_failed_answer_ |= code != 0 && code != 128 + rule_->signal_number;
 }
 
 void CommitGate::RecordUnobserved() {

@@ -50,7 +50,11 @@ uint64_t HashStage(const StudyDefinition& study, const StageDefinition& stage, C
   const MemberDefinition& definition = stage.job.definition;
   ByteWriter writer;
   const auto write = [&](const auto&... values) { (WriteValue(writer, values), ...); };
-  write(definition.command, definition.outputs, definition.discards_standard_output, definition.output_abis,
+  std::vector<OutputOption> outputs = definition.outputs;
+  for (OutputOption& output : outputs) {
+    if (format == ChecksumFormat::kNamedColumns) output.text = RemoveOpenShape(std::move(output.text));
+  }
+  write(definition.command, outputs, definition.discards_standard_output, definition.output_abis,
         definition.member_inputs, definition.check_command, definition.requires_finite_values,
         stage.rounds_to_field);
   if (format == ChecksumFormat::kIndexedColumns) {

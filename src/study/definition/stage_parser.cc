@@ -241,6 +241,7 @@ class StageParser {
       }
     }
     AttributeTableErrors([&] { stage_.job = ReadTableJob(request_); });
+    stage_.job.definition.is_stage = true;
     for (const StageDefinition& other : study_.stages) stage_.job.members.ShareRows(other.rows);
     stage_.rows = stage_.job.members;
     if (stage_.row_count() > UINT32_MAX) keys_.RejectKey("table", "it has more than 4294967295 rows");

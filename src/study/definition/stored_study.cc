@@ -139,6 +139,8 @@ std::string FormatStudyAttributes(const StudyDefinition& study) {
   Json attributes = {{"study_version", 1},
                      {"allow_failures", study.allows_failures},
                      {"summaries", DescribeSummaries(study)}};
+  if (study.stages[0].job.definition.reader_version != kFirstReaderVersion)
+    attributes[kReaderVersionKey] = study.stages[0].job.definition.reader_version;
   for (const StageDefinition& stage : study.stages)
     attributes["stages"].push_back(DescribeStage(stage, stage.row_count(), stage.unit_count()));
   return attributes.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -165,7 +167,12 @@ std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,
     }
   }
   if (DescribeSummaries(study) != stored.at("summaries")) differences.emplace_back("the summaries");
+  CompareReaderVersions(study.stages[0].job.definition.reader_version, stored_attributes, differences);
   return differences;
+}
+
+void SetReaderVersion(StudyDefinition& study, uint32_t version) {
+  for (StageDefinition& stage : study.stages) stage.job.definition.reader_version = version;
 }
 
 std::vector<uint64_t> ListStageChecksums(const std::string& attributes) {

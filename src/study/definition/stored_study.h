@@ -21,6 +21,9 @@ std::string FormatStudyAttributes(const StudyDefinition& study);
 std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,
                                                 const std::string& stored_attributes);
 
+// Sets MemberDefinition::reader_version of every stage.
+void SetReaderVersion(StudyDefinition& study, uint32_t version);
+
 // Returns each stage's StageDefinition::checksum, or none if the attributes are not a study's.
 std::vector<uint64_t> ListStageChecksums(const std::string& attributes);
 

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
+#include <unordered_map>
 
+#include "export/key_column.h"
 #include "study/definition/name_resolver.h"
 #include "study/definition/stage_identity.h"
 #include "study/definition/stage_parser.h"
@@ -54,12 +56,33 @@ std::vector<std::string> ReadUniqueNames(const std::vector<ConfigTable>& tables,
   return names;
 }
 
-void CheckWeights(const MemberTable& members, const StudySummary& summary) {
+bool ReadsField(const StudyCondition& condition) { return condition.operand.field.has_value(); }
+
+// Returns the units that the table alone does not exclude from a summary. `saved` has those that it does not
+// skip either.
+SummaryUnits ListCandidateUnits(const StageDefinition& stage, const StudySummary& summary) {
+  const auto may_pass = [&](const std::vector<StudyCondition>& conditions, uint64_t row) {
+    return std::ranges::all_of(conditions, [&](const StudyCondition& condition) {
+      return ReadsField(condition) ||
+             condition.comparison.AcceptsCell(stage.rows, row, condition.operand.column_index);
+    });
+  };
+  SummaryUnits units;
+  for (uint64_t row = 0; row < stage.row_count(); ++row) {
+    if (may_pass(summary.conditions, row))
+      (may_pass(stage.conditions, row) ? units.saved : units.skipped).Insert(stage.GetUnitOfRow(row));
+  }
+  units.skipped = summary.definition.missing_as.kind == MissingAs::Kind::kOmit
+                      ? RangeSet()
+                      : units.skipped.Subtract(units.saved);
+  return units;
+}
+
+void CheckWeights(const MemberTable& members, const StudySummary& summary, const RangeSet& grouped_rows) {
   const auto get_weight = [&](uint64_t row) {
     return ParseNumber<double>(members.GetCell(row, *summary.weight_column)).value_or(NAN);
   };
-  const RowGroups groups =
-      summary.maximum_by_column ? RowGroups(members, *summary.maximum_by_column) : RowGroups();
+  std::unordered_map<std::string_view, uint64_t> first_rows;  // By group.
   for (uint64_t row = 0; row < members.row_count(); ++row) {
     const auto refuse = [&](const std::string& problem) {
       throw Error(ErrorCode::kInvalidArgument,
@@ -67,8 +90,9 @@ void CheckWeights(const MemberTable& members, const StudySummary& summary) {
                               QuoteText(members.GetCell(row, *summary.weight_column)), problem));
     };
     if (!std::isfinite(get_weight(row)) || get_weight(row) < 0) refuse("; expected a number of at least 0");
-    if (!summary.maximum_by_column) continue;
-    if (const uint32_t first_row = groups.GetRows(groups.GetGroupIndex(row))[0];
+    if (!summary.maximum_by_column || !grouped_rows.Contains(row)) continue;
+    if (const uint64_t first_row =
+            first_rows.try_emplace(members.GetCell(row, *summary.maximum_by_column), row).first->second;
         get_weight(row) != get_weight(first_row))
       refuse(fmt::format(", but row {} of the same group of maximum_by has {}", first_row,
                          get_weight(first_row)));
@@ -76,24 +100,10 @@ void CheckWeights(const MemberTable& members, const StudySummary& summary) {
 }
 
 // The rows that the table alone skips are known before the start. The others are checked with the summary.
-void CheckSkippedRows(const StageDefinition& stage, const StudySummary& summary) {
-  const auto reads_field = [](const StudyCondition& condition) {
-    return condition.operand.field.has_value();
-  };
+void CheckSkippedRows(const StageDefinition& stage, const StudySummary& summary, const SummaryUnits& units) {
   if (summary.definition.missing_as.kind != MissingAs::Kind::kRefuse || stage.group_column ||
-      std::ranges::any_of(summary.conditions, reads_field))
+      std::ranges::any_of(summary.conditions, ReadsField))
     return;
-  const auto may_pass = [&](const std::vector<StudyCondition>& conditions, uint64_t row) {
-    return std::ranges::all_of(conditions, [&](const StudyCondition& condition) {
-      return reads_field(condition) ||
-             condition.comparison.AcceptsCell(stage.rows, row, condition.operand.column_index);
-    });
-  };
-  SummaryUnits units;
-  for (uint64_t row = 0; row < stage.row_count(); ++row) {
-    if (may_pass(summary.conditions, row))
-      (may_pass(stage.conditions, row) ? units.saved : units.skipped).Insert(row);
-  }
   // Without any result, a summary has no file.
   if (units.skipped.empty() || units.saved.empty()) return;
   const SummaryMembers members(summary.definition, &stage.rows, units);
@@ -138,14 +148,20 @@ StudySummary ParseSummary(const ConfigTable& keys, const StudyDefinition& study,
       keys.RejectKey("where", fmt::format("{} differs between the rows of a group of {}", text, stage.name));
   }
   const auto resolve_column = std::bind_front(ResolveTableColumn, std::cref(stage.job.members));
-  if (keys.Contains("maximum_by"))
-    summary.maximum_by_column =
-        keys.GetParsed("maximum_by", 0U, std::bind_front(ResolveKeyColumn, std::cref(stage.job.members)));
+  const SummaryUnits units = ListCandidateUnits(stage, summary);
+  RangeSet grouped_rows = units.saved;
+  grouped_rows.Insert(units.skipped);
+  if (keys.Contains("maximum_by")) {
+    const uint32_t column_index = keys.GetParsed("maximum_by", 0U, resolve_column);
+    keys.AttributeErrors("maximum_by",
+                         [&] { CheckKeyColumn(stage.job.members, column_index, grouped_rows); });
+    summary.maximum_by_column = column_index;
+  }
   if (keys.Contains("weight")) {
     summary.weight_column = keys.GetParsed("weight", 0U, resolve_column);
-    keys.AttributeErrors("weight", [&] { CheckWeights(stage.job.members, summary); });
+    keys.AttributeErrors("weight", [&] { CheckWeights(stage.job.members, summary, grouped_rows); });
   }
-  keys.AttributeErrors("name", [&] { CheckSkippedRows(stage, summary); });
+  keys.AttributeErrors("name", [&] { CheckSkippedRows(stage, summary, units); });
   return summary;
 }
 

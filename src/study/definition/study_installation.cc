@@ -65,6 +65,7 @@ void InstallStudy(StudyDefinition study, const Fingerprint& fingerprint, const s
   if (const std::optional<LogState> state = ReadLogState(output_directory)) {
     const std::string& attributes = state->job->attributes;
     const std::optional<StudyDefinition> logged_study = FindLoggedStudy(output_directory, *state);
+    if (!options.recomputes) SetReaderVersion(study, ReadReaderVersion(attributes));
     std::vector<std::string> differences;
     if (logged_study) {
       InheritStageChecksums(study, *logged_study);
@@ -92,6 +93,7 @@ void InstallStudy(StudyDefinition study, const Fingerprint& fingerprint, const s
   } else if (const std::optional<StudyDefinition> stored = LoadIntactStudy(output_directory)) {
     // The master may repair the log from a replica.
     InheritStageChecksums(study, *stored);
+    if (!options.recomputes) SetReaderVersion(study, stored->stages[0].job.definition.reader_version);
   }
   StoreStudy(study, output_directory);
 }

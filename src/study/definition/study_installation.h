@@ -11,6 +11,7 @@ struct StudyResumeOptions {
   bool may_append = false;
   bool accepts_changes = false;
   std::vector<std::string> site_names;
+  bool recomputes = false;
   std::optional<LogLineage>
       adopted_lineage;  // Of the log that the master adopts in place of the directory's.
 };

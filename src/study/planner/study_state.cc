@@ -84,6 +84,31 @@ std::vector<uint32_t> StudyState::ListPassingRows(MemberId member) const {
   return implementation_->planner.members().ListPassingRows(member);
 }
 
+RangeSet StudyState::ListIncompleteMembers(uint32_t stage_index) const {
+  if (!implementation_->study.allows_failures) return {};
+  const StudyGraph& graph = implementation_->graph;
+  const MemberTracker& members = implementation_->planner.members();
+  std::vector<RangeSet> incomplete_members(stage_index + 1);  // By stage.
+  for (uint32_t stage = 0; stage <= stage_index; ++stage) {
+    const auto is_incomplete = [&](StageRowId row) {
+      return members.GetRowVerdict(row) == Verdict::kBlock ||
+             (!members.FailsCellCondition(row) &&
+              std::ranges::any_of(graph.GetNode(stage).upstream_stages, [&](uint32_t upstream) {
+                return incomplete_members[upstream].Contains(graph.GetSource(row, upstream).index);
+              }));
+    };
+    for (uint32_t index = 0; index < graph.GetStage(stage).unit_count(); ++index) {
+      const RowState state = GetRowState({stage, index});
+      if (state != RowState::kSaved && state != RowState::kProvisional && state != RowState::kSkipped)
+        continue;
+      graph.ForEachRow({stage, index}, [&](StageRowId row) {
+        if (is_incomplete(row)) incomplete_members[stage].Insert(index);
+      });
+    }
+  }
+  return std::move(incomplete_members[stage_index]);
+}
+
 SummaryRole StudyState::GetSummaryRole(size_t summary_index, uint32_t member_index) const {
   return implementation_->planner.summaries().GetRole(summary_index, member_index);
 }

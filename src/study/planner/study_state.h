@@ -48,6 +48,9 @@ class StudyState {
   RangeSet SelectUnits(uint32_t stage_index, const RangeSet& member_indices) const;
   // Returns the rows that take part in a member that is ready or has an outcome.
   std::vector<uint32_t> ListPassingRows(MemberId member) const;
+  // Returns the saved and the skipped members that are, or derive from, a group which has left out a failed
+  // or blocked row, as allow_failures lets it.
+  RangeSet ListIncompleteMembers(uint32_t stage_index) const;
 
   // `summary_index` is into StudyDefinition::summaries.
   SummaryRole GetSummaryRole(size_t summary_index, uint32_t member_index) const;

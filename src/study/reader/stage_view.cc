@@ -66,6 +66,7 @@ std::shared_ptr<const StageView> StudySnapshot::MakeStageView(uint32_t stage_ind
       view->skipped_units.Insert(index);
     }
   }
+  view->incomplete_units = state_.ListIncompleteMembers(stage_index);
   view->reader.RenumberUnits(std::move(unit_ids), view->skipped_units);
   return view;
 }
@@ -88,7 +89,8 @@ SummaryUnits ClassifySummaryUnits(const RunResults& results, const RangeSet& uni
   if (!results.stage()) return {saved_units};
   const RangeSet& skipped_units = results.stage()->skipped_units;
   return {saved_units, units.Intersect(skipped_units),
-          units.Intersect(results.ListUnitsWithoutResult()).Subtract(skipped_units)};
+          units.Intersect(results.ListUnitsWithoutResult()).Subtract(skipped_units),
+          units.Intersect(results.stage()->incomplete_units)};
 }
 
 }  // namespace metacomm

@@ -24,12 +24,16 @@ StudySummaryReader::StudySummaryReader(StudySnapshot& snapshot, size_t summary_i
   if (const auto entry = std::ranges::find(folded_summaries, summary_index); entry != folded_summaries.end())
     folded_index_ = entry - folded_summaries.begin();
   const StudyState& state = snapshot.state();
+  const RangeSet incomplete_members = state.ListIncompleteMembers(summary_.field.stage_index);
   for (uint32_t index = 0; index < snapshot.study().stages[summary_.field.stage_index].unit_count();
        ++index) {
     const SummaryRole role = state.GetSummaryRole(summary_index, index);
     pending_count_ += role == SummaryRole::kPending ? 1 : 0;
     if (role == SummaryRole::kSkipped) units_.skipped.Insert(index);
     if (role == SummaryRole::kOmitted) units_.omitted.Insert(index);
+    if ((role == SummaryRole::kCounted || role == SummaryRole::kSkipped) &&
+        incomplete_members.Contains(index))
+      units_.incomplete.Insert(index);
     if (role != SummaryRole::kCounted) continue;
     ++committed_count_;
     if (!folded_index_) units_.saved.Insert(index);
@@ -49,6 +53,7 @@ uint64_t StudySummaryReader::ComputeChecksum() const {
   for (const uint64_t value : {log.run_id, log.takeover_count, log.gap_count}) writer.WriteVarint(value);
   WriteValue(writer, summary_);
   for (const RangeSet* units : {&units_.saved, &units_.skipped, &units_.omitted}) units->Write(writer);
+  if (!units_.incomplete.empty()) units_.incomplete.Write(writer);
   // A member that is computed again gets another unit.
   units_.saved.ForEach([&](uint64_t index) {
     writer.WriteVarint(

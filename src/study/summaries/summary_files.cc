@@ -133,6 +133,12 @@ std::vector<std::string> WriteSnapshotSummaries(StudySnapshot& snapshot) {
                       "its omitted_row",
                       name, omitted_count));
     }
+    if (const uint64_t incomplete_count = reader.units().incomplete.size(); incomplete_count > 0) {
+      warnings.push_back(fmt::format(
+          "summary {} has {} rows whose groups leave out failed or blocked rows, which may be the "
+          "extreme ones; see its incomplete_row",
+          name, incomplete_count));
+    }
   }
   SummaryDirectory directory(output_directory);
   directory.RemoveOutdatedFiles(checksums);

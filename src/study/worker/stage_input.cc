@@ -8,6 +8,7 @@
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
 #include "table/member/staging/mirrored_inputs.h"
+#include "table/output/file_set.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -64,9 +65,15 @@ UpstreamValue StageInputBuilder::ReadFieldValue(FieldId id, uint64_t upstream_un
     path = output_paths_[id.stage_index][id.field_index].Render(upstream_unit, cells);
   }
   const ByteView bytes = LocateField(result.type, result.bytes, field.file_field_name).bytes;
-  const Field& file_field = *std::ranges::find(result.type->fields(), field.file_field_name, &Field::name);
-  return {NormalizeScratchPath(path, "output " + field.name), SerializeType(*Type::MakeRecord({file_field})),
-          SharedBytes::Copy(bytes)};
+  std::vector<Field> fields = {
+      *std::ranges::find(result.type->fields(), field.file_field_name, &Field::name)};
+  Bytes packed(bytes.begin(), bytes.end());
+  if (const auto ranks = UnpackTimeRanks(result.type, result.bytes).extract(field.name)) {
+    fields.push_back(MakeTimeRankField());
+    PackTimeRanks({{field.name, ranks.mapped()}}, packed);
+  }
+  return {NormalizeScratchPath(path, "output " + field.name),
+          SerializeType(*Type::MakeRecord(std::move(fields))), std::move(packed)};
 }
 
 StageInput StageInputBuilder::BuildInput(uint32_t stage_index, uint64_t unit_index,

@@ -17,7 +17,8 @@ enum class StudyInputKind : uint8_t { kMember, kFold };
 // The value of a StageReference for one row. All members are empty for a skipped field.
 struct UpstreamValue {
   std::string text;  // A cell, the digits of a scalar, or the path of an output.
-  // Of a file: a record with only that field of the upstream result, which has its bytes or their reference.
+  // Of a file: a record with that field of the upstream result, which has its bytes or their reference. That
+  // of a set of files also has their TimeRanks.
   SharedBytes type_description, packed_record;
   bool is_real = false;  // A scalar of a floating-point type.
   METACOMM_FIELDS(text, type_description, packed_record, is_real)

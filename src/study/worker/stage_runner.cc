@@ -37,7 +37,7 @@ TypePtr AnnotateKeptFiles(const TypePtr& type, const MemberRunner& runner) {
   std::vector<Field> fields = type->fields();
   bool has_kept_file = false;
   for (Field& field : fields) {
-    if (!field.name.starts_with(kKeptFilePrefix)) continue;
+    if (!field.name.starts_with(kKeptFilePrefix) || field.name == MakeTimeRankField().name) continue;
     const Type* element =
         std::ranges::find(fields, field.name.substr(kKeptFilePrefix.size()), &Field::name)->type.get();
     while (element->element()) element = element->element().get();
@@ -149,6 +149,9 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
     for (const auto& [file_path, contents] : files)
       upstream.files.emplace_back(fs::path(file_path).lexically_relative(directory),
                                   stored.bytes.Slice(contents));
+    for (const std::string_view directory_path : UnpackEmptyDirectories(stored.bytes))
+      upstream.empty_directories.push_back(fs::path(directory_path).lexically_relative(directory));
+    upstream.time_ranks = UnpackTimeRanks(type, value.packed_record)[field.name];
   }
   if (!reference.array_output) return upstream;
   SharedBytes& contents = upstream.files[0].second;
@@ -189,7 +192,9 @@ void StageRunner::AddUpstreamFiles(const LinkedMemberInput& member, const std::v
   std::set<std::string> own_targets = scratch.own_files();
   for (const MemberInput::File& file : member.files) own_targets.insert(file.target);
   for (const auto& [reference, value, targets] : copies) {
-    for (const auto& [path, contents] : ReadUpstreamFiles(*reference, *value, blobs).files) {
+    const UpstreamFiles upstream = ReadUpstreamFiles(*reference, *value, blobs);
+    for (size_t index = 0; index < upstream.files.size(); ++index) {
+      const auto& [path, contents] = upstream.files[index];
       for (const fs::path target : targets) {
         const std::string file_target =
             NormalizeScratchPath((path.empty() ? target : target / path).native(), "input");
@@ -202,7 +207,12 @@ void StageRunner::AddUpstreamFiles(const LinkedMemberInput& member, const std::v
         } else {
           scratch.AddDirectoryEntry(file_target, contents, /*is_executable=*/true);
         }
+        if (!upstream.time_ranks.empty()) scratch.RankOwnFile(file_target, upstream.time_ranks.at(index));
       }
+    }
+    for (const std::string& path : upstream.empty_directories) {
+      for (const fs::path target : targets)
+        scratch.AddDirectory(NormalizeScratchPath((target / path).native(), "input"));
     }
   }
   blobs.PrefetchBlobs({});

@@ -25,7 +25,9 @@ class StageRunner {
   struct UpstreamFiles {
     std::string name;
     std::vector<std::pair<std::string, SharedBytes>>
-        files;  // By path below the name; a single file has none.
+        files;                                   // By path below the name; a single file has none.
+    std::vector<std::string> empty_directories;  // Likewise.
+    std::vector<uint32_t> time_ranks;            // One for each file, or none.
   };
 
   // Where the copies of an upstream field go.

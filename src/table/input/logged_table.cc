@@ -38,8 +38,10 @@ ResultChecks GetResultChecks(const MemberDefinition& definition) {
 }
 
 std::string FormatLoggedAttributes(const TableJob& job) {
-  const nlohmann::json checks = {{"check", EscapeUnprintable(job.definition.check_command)},
-                                 {"require_finite", job.definition.requires_finite_values}};
+  nlohmann::json checks = {{"check", EscapeUnprintable(job.definition.check_command)},
+                           {"require_finite", job.definition.requires_finite_values}};
+  if (job.definition.reader_version != kFirstReaderVersion)
+    checks[kReaderVersionKey] = job.definition.reader_version;
   // The two objects are joined as text, which keeps the order of the keys.
   std::string attributes = FormatJobAttributes(job);
   attributes.back() = ',';

@@ -19,7 +19,7 @@ struct ResultChecks {
 
 ResultChecks GetResultChecks(const MemberDefinition& definition);
 
-// FormatJobAttributes, with the checks that all saved results have passed.
+// FormatJobAttributes, with the checks that all saved results have passed, and the version of their readers.
 std::string FormatLoggedAttributes(const TableJob& job);
 // Returns the checks of `job` that the log lacks. Up to release 0.3.0, it has none, and nullopt is returned.
 std::optional<ResultChecks> ListAddedChecks(const TableJob& job, const std::string& attributes);

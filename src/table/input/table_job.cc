@@ -71,6 +71,17 @@ void ReadAudiences(ByteReader& reader, T& value) {
     VisitAudiences(value, [&](Audience& audience) { ReadValue(reader, {}, audience); });
 }
 
+void WriteReaderSettings(ByteWriter& writer, const MemberDefinition& definition) {
+  WriteValue(writer, definition.reader_version);
+  WriteValue(writer, definition.is_stage);
+}
+
+void ReadReaderSettings(ByteReader& reader, MemberDefinition& definition) {
+  if (reader.remaining().empty()) return;
+  ReadValue(reader, {}, definition.reader_version);
+  ReadValue(reader, {}, definition.is_stage);
+}
+
 std::filesystem::perms GetCopyPermissions(const FileMetadata& source, const CopyDirectory& directory) {
   return static_cast<std::filesystem::perms>(source.mode & directory.GetAllowedMode(source.audience));
 }
@@ -108,6 +119,7 @@ TableJob ParseVersion1Job(const SharedBytes& bytes) {
   TableJob job;
   MemberDefinition& definition = job.definition;
   definition.counts_empty_footer_lines = false;
+  definition.reader_version = kFirstReaderVersion;
   read(job.table_path, job.table_sha256, job.working_directory, definition.column_names, definition.command,
        definition.site_programs, definition.output_abis);
   for (std::vector<InputFile>* files : {&definition.templates, &definition.shared_inputs}) {
@@ -159,6 +171,7 @@ void WriteJob(TableFileWriter& file, const TableJob& job) {
   WriteValue(writer, job.keeps_input_links);
   WriteValue(writer, job.resources);
   VisitAudiences(job.definition, [&](const Audience& audience) { WriteValue(writer, audience); });
+  WriteReaderSettings(writer, job.definition);
 }
 
 void ReadTextColumns(ByteReader& reader, MemberTable& table) {
@@ -178,6 +191,7 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
   TableJob job{.has_time_stamps = true};
   std::apply([&](auto&... fields) { (read(fields), ...); }, job.GetFields());
   job.definition.counts_empty_footer_lines = false;
+  job.definition.reader_version = kFirstReaderVersion;
   if (signature == kVersion2Signature) return job;
   ReadTextColumns(reader, job.members);
   if (signature == kVersion3Signature) return job;
@@ -188,6 +202,7 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
   // The file of release 0.4.0 ends here.
   if (!reader.remaining().empty()) read(job.resources);
   ReadAudiences(reader, job.definition);
+  ReadReaderSettings(reader, job.definition);
   job.definition.counts_empty_footer_lines = job.keeps_input_links;
   return job;
 }
@@ -267,6 +282,13 @@ FileMetadata ReadFileMetadata(const std::string& path) {
   return {status.st_mode & ACCESSPERMS, GetFileVersion(status).modification_time, ReadAudience(path)};
 }
 
+std::string RemoveOpenShape(std::string text) {
+  constexpr std::string_view kSetting = ",shape=N";
+  const size_t offset = (text + ',').find(std::string(kSetting) + ',');
+  if (offset != std::string::npos) text.erase(offset, kSetting.size());
+  return text;
+}
+
 const InputFile* MemberDefinition::FindInputFile(const std::string& path) const {
   const std::string target = std::filesystem::path(path).lexically_normal();
   for (const auto* files : {&templates, &shared_inputs}) {
@@ -283,6 +305,7 @@ Bytes SerializeWithMetadata(const T& value) {
   VisitMetadata(value, [&](const auto& field) { WriteValue(writer, field); });
   if constexpr (std::is_same_v<T, MemberDefinition>) WriteValue(writer, value.counts_empty_footer_lines);
   VisitAudiences(value, [&](const Audience& audience) { WriteValue(writer, audience); });
+  if constexpr (std::is_same_v<T, MemberDefinition>) WriteReaderSettings(writer, value);
   return writer.TakeBytes();
 }
 
@@ -295,6 +318,7 @@ T DeserializeWithMetadata(const SharedBytes& bytes) {
   if constexpr (std::is_same_v<T, MemberDefinition>)
     ReadValue(reader, bytes, value.counts_empty_footer_lines);
   ReadAudiences(reader, value);
+  if constexpr (std::is_same_v<T, MemberDefinition>) ReadReaderSettings(reader, value);
   return value;
 }
 
@@ -383,6 +407,18 @@ std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row
 
 bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }
 
+uint32_t ReadReaderVersion(const std::string& attributes) {
+  if (!AreTableJobAttributes(attributes) && !AreStudyAttributes(attributes)) return kReaderVersion;
+  return nlohmann::json::parse(attributes).value(kReaderVersionKey, kFirstReaderVersion);
+}
+
+void CompareReaderVersions(uint32_t version, const std::string& stored_attributes,
+                           std::vector<std::string>& differences) {
+  if (const uint32_t stored_version = ReadReaderVersion(stored_attributes); version != stored_version)
+    differences.push_back(
+        fmt::format("the readers of outputs (version {} instead of {})", version, stored_version));
+}
+
 AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
   // An ordered_json takes linear time to find each of the shared inputs.
@@ -395,7 +431,10 @@ AttributeComparison CompareJobAttributes(const TableJob& job, const std::string&
   Json current = BuildAttributes(job, row_count);
   stored.emplace("inputs", nlohmann::json::array());
   current.emplace("inputs", Json::array());
+  for (auto& output : stored.at("outputs")) output = RemoveOpenShape(output);
+  for (auto& output : current.at("outputs")) output = RemoveOpenShape(output);
   AttributeComparison comparison{row_count};
+  CompareReaderVersions(job.definition.reader_version, stored_attributes, comparison.differences);
   for (const auto& [key, ordered_value] : current.items()) {
     const nlohmann::json value(ordered_value);
     const nlohmann::json& stored_value = stored.at(key);

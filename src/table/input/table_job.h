@@ -97,6 +97,14 @@ struct OutputOption {
   METACOMM_FIELDS(kind, text)
 };
 
+// Returns `text` of an OutputOption without "shape=N", which only states that the members' lengths may
+// differ.
+std::string RemoveOpenShape(std::string text);
+
+// Of the readers of outputs. It rises when they save other values for the same file. Releases up to 0.5.0
+// have the first one.
+constexpr uint32_t kFirstReaderVersion = 1, kReaderVersion = 2;
+
 // What a worker needs apart from a row. It is the ensemble's shared input.
 struct MemberDefinition {
   std::vector<std::string> column_names;
@@ -122,6 +130,11 @@ struct MemberDefinition {
   InputLinks shared_links;
   // See OutputDeclaration. LoadTableJob derives it from TableJob::keeps_input_links.
   bool counts_empty_footer_lines = true;
+  uint32_t reader_version = kReaderVersion;  // Of the run's first results. Only --recompute raises it.
+  bool is_stage = false;                     // Of a study.
+
+  // Whether results have the empty directories of an --output-file, and the order of its files' times.
+  bool SavesDirectoryDetails() const { return is_stage && reader_version > kFirstReaderVersion; }
 
   // Returns the template or shared input whose target is `path`, or null.
   const InputFile* FindInputFile(const std::string& path) const;
@@ -181,6 +194,12 @@ std::optional<StoredJobs> LoadTableJobs(const std::string& output_directory);
 std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row_count = std::nullopt);
 bool AreTableJobAttributes(const std::string& attributes);
 bool AreStudyAttributes(const std::string& attributes);
+// The attributes of a table run or a study have this key, unless it is kFirstReaderVersion.
+constexpr const char* kReaderVersionKey = "reader_version";
+uint32_t ReadReaderVersion(const std::string& attributes);
+// Adds a difference unless `stored_attributes` have that version.
+void CompareReaderVersions(uint32_t version, const std::string& stored_attributes,
+                           std::vector<std::string>& differences);
 
 struct AttributeComparison {
   uint64_t stored_row_count = 0;

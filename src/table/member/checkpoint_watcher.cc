@@ -150,7 +150,7 @@ bool CheckpointWatcher::PollSignal() {
   if (!state) return false;
   const CommitStatus& status = state->commit;
   if (status.has_deferred_termination && !termination_time_) termination_time_ = GetMonotonicTime();
-  if (status.answer == SignalAnswer::kComplete || status.answer == SignalAnswer::kFailed) {
+  if (status.answer != SignalAnswer::kNone && status.answer != SignalAnswer::kPending) {
     has_signaled_ = true;
     if (status.is_holding && (!IsSingleFile() || ListEntries().files == initial_files_)) {
       ReportWarning(
@@ -187,7 +187,7 @@ void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
   const int signal_number = options_.signal_number;
   const CommitStatus gates = signal_number != 0 ? QueryAllGates() : CommitStatus();
   // A model may answer the signal with the status 128 plus its number, and the signal may end its wrapper.
-  const bool has_exited = (outcome.kind == CommandOutcome::Kind::kExited && outcome.code < 128) ||
+  const bool has_exited = (outcome.kind == CommandOutcome::Kind::kExited && outcome.code == 0) ||
                           (has_signaled_ && GetEndingSignal(outcome) == signal_number);
   const bool has_answered_signal =
       gates.answer != SignalAnswer::kNone
@@ -205,6 +205,10 @@ void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
     is_ended_cleanly_ =
         has_answered_signal || (has_exited && outcome.code == 0 && outcome.outside_signal == 0);
     SaveFiles(true, nullptr);
+  } else if (gates.answer == SignalAnswer::kFailed || gates.answer == SignalAnswer::kEmpty) {
+    ReportWarning(
+        "--checkpoint-signal stores no checkpoint of some members, because their answer was incomplete; each "
+        "process that handles the signal must then exit with status 0");
   }
 }
 

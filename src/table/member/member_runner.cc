@@ -266,6 +266,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
       !paths.empty())
     Observer::GetInstance().TakeSnapshot(paths);
   report_ = Observer::GetInstance().TakeReport();
+  report_.conflict = collector_.TakeConflict().value_or(report_.conflict);
   if (checkpoints_) report_.conflict = checkpoints_->FindRefusal().value_or(report_.conflict);
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();

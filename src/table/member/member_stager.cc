@@ -169,7 +169,6 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     }
   }
   scratch.AddLinks(input.links, targets);
-  ScratchDirectory::RankedTargets ranked_targets;
   for (size_t index = 0; index < input.files.size(); ++index) {
     const MemberInput::File& file = input.files[index];
     const SharedBytes contents =
@@ -184,7 +183,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
       scratch.AddContents(file.target, contents, file.is_executable);
     } else {
       if (!input.time_ranks.empty() && !scratch.HasTarget(file.target))
-        ranked_targets[input.time_ranks.at(index)].push_back(file.target);
+        scratch.RankOwnFile(file.target, input.time_ranks.at(index));
       scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
@@ -218,7 +217,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
       command.arguments.push_back(std::move(word));
     }
   }
-  scratch.DateOwnFiles(ranked_targets);
+  scratch.DateOwnFiles();
   command.executable_digest = FindExecutableDigest();
   return command;
 }

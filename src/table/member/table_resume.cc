@@ -342,11 +342,17 @@ bool IsExtendedTableJob(const TableJob& job, const TableJob& stored) {
          begins_with(job.cell_content_checksums, stored.cell_content_checksums);
 }
 
-void InstallTableJob(const TableJob& job, const std::string& output_directory,
-                     const TableResumeOptions& options) {
+void InstallTableJob(TableJob job, const std::string& output_directory, const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
   const std::optional<StoredTable> stored = LoadPreviousTable(output_directory, state);
   const TableJob* previous = stored ? &stored->job : nullptr;
+  // Another version begins a revision, even if the same --recompute has begun the current one.
+  const bool reads_outputs = std::ranges::any_of(
+      job.definition.outputs, [](const OutputOption& output) { return output.kind != OutputKind::kFile; });
+  if (!(options.recomputes && reads_outputs) && (state || previous != nullptr)) {
+    job.definition.reader_version =
+        state ? ReadReaderVersion(state->job->attributes) : previous->definition.reader_version;
+  }
   TableUpdate update;
   ResultChecks added_checks;
   if (previous != nullptr)

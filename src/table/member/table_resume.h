@@ -58,7 +58,6 @@ void CheckAdoptedCode(const LogLineage& lineage, const Fingerprint& fingerprint,
 
 // Stores `job` and a TableUpdate for the master, and destroys nothing. Throws kInvalidArgument if the log in
 // `output_directory` differs in a way that `options` do not allow.
-void InstallTableJob(const TableJob& job, const std::string& output_directory,
-                     const TableResumeOptions& options);
+void InstallTableJob(TableJob job, const std::string& output_directory, const TableResumeOptions& options);
 
 }  // namespace metacomm

@@ -332,7 +332,9 @@ void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array)
     if (lengths.size() > 1 && own_lengths.size() > 1 && lengths != own_lengths)
       throw InvalidOutput(
           fmt::format("has the shape {}; expected {}", fmt::join(array.shape, "x"), fmt::join(shape, "x")));
-    if (lengths == own_lengths && !declaration.shape.empty() && !array.dimension_names.empty()) {
+    // All results of a run need the same dimensions.
+    if (lengths == own_lengths && !declaration.shape.empty() && !array.dimension_names.empty() &&
+        declaration.reader_version > kFirstReaderVersion) {
       MatchDimensions(shape, array);
     } else {
       array.dimension_names.clear();
@@ -369,6 +371,7 @@ TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_vie
 bool MayHaveValues(OutputDeclaration declaration, std::string_view contents) {
   // The last lines or bytes are not the last ones any more once the model has appended others.
   declaration.trailer_size = 0;
+  declaration.reader_version = kReaderVersion;
   try {
     return !ReadAnyFormat(declaration, contents, GetNativeAbi, {}).elements.empty();
   } catch (const MissingHeader&) {

@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <filesystem>
 #include <random>
 
+#include "base/files/file_system.h"
 #include "datatype/scalar.h"
 #include "table/output/formats/reader_process.h"
 
@@ -235,6 +237,49 @@ TEST(ArrayReaderTest, StartWithoutValuesAddsNoneToAnOutput) {
     }
   }
   EXPECT_GT(header_count, 100);
+}
+
+TEST(ArrayReaderTest, RunOfTheFirstReadersRefusesTheFilesThatTheyIgnored) {
+  std::string directory = std::filesystem::path(testing::TempDir()) / "array_reader_XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  const std::string header = "ncols 1\nnrows 1\nbyteorder m\npixeltype ";
+  const auto read_with_file = [&](const std::string& name, const std::string& text) -> std::string {
+    ReplaceFile(directory + "/f.hdr", header + "float\n");
+    ReplaceFile(directory + '/' + name, text);
+    OutputDeclaration declaration = ParseOutputDeclarations({{OutputKind::kArray, "f.bil"}}).front();
+    declaration.reader_version = kFirstReaderVersion;
+    std::string refusal;
+    try {
+      ReadOutputArray(declaration, kOne, GetNativeAbi, {directory + "/f.bil"});
+    } catch (const Error& error) {
+      refusal = error.what();
+    }
+    std::filesystem::remove(directory + '/' + name);
+    return refusal;
+  };
+  EXPECT_EQ(read_with_file("f.bil.aux.xml", "<Scale>1</Scale>"), "");
+  EXPECT_EQ(read_with_file("f.prj", R"(LOCAL_CS["grid",UNIT["metre",1]])"), "");
+  EXPECT_THAT(read_with_file("f.bil.aux.xml", "<Offset>2</Offset>"), HasSubstr("an offset"));
+  EXPECT_THAT(read_with_file("f.bil.aux.xml", "<SRS>EPSG:26914</SRS>"), HasSubstr("an SRS"));
+  EXPECT_THAT(read_with_file("f.bil.aux.xml", "<GeoTransform>0,1,0,0,0,-1</GeoTransform>"),
+              HasSubstr("a GeoTransform"));
+  EXPECT_THAT(read_with_file("f.bil.msk", "II"), HasSubstr("a mask"));
+  EXPECT_THAT(read_with_file("f.wld", "1\n0\n0\n-1\n0\n0\n"), HasSubstr("the world file .wld"));
+  EXPECT_THAT(read_with_file("f.prj", "EPSG:26914"), HasSubstr("an EPSG code"));
+  EXPECT_THAT(read_with_file("f.hdr", header + "float32\n"), HasSubstr("the pixeltype"));
+  std::filesystem::remove_all(directory);
+}
+
+TEST(ArrayReaderTest, RunOfTheFirstReadersRefusesAScaledMissingValue) {
+  OutputDeclaration declaration{.missing_value = "-9.9"};
+  const auto unpack_marker = [&] {
+    TypedArray array = MakeEmptyArray(CType::kInt16);
+    array.AppendNumber<int16_t>(-99);
+    array.UnpackValues(0.1F, 0, CType::kDouble, &declaration);
+  };
+  EXPECT_NO_THROW(unpack_marker());
+  declaration.reader_version = kFirstReaderVersion;
+  EXPECT_THROW(unpack_marker(), Error);
 }
 
 }  // namespace

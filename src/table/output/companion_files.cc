@@ -68,13 +68,14 @@ class GridCompleter {
           fmt::format("has its NoDataValue in a .aux.xml file, which is not read; declare missing={}",
                       ParseNumber<double>(text).value_or(NAN) * scale + offset));
     }
-    grid_.UnpackValues(scale, offset, CType::kDouble, declaration_.missing_value);
+    grid_.UnpackValues(scale, offset, CType::kDouble, &declaration_);
   }
 
   // GDAL's external mask is a TIFF file of bytes, with one band or one for each. Zero marks a missing value.
   void ApplyMask() {
     const std::optional<std::string> contents = companions_.ReadCompanion(extension_ + ".msk");
     if (!contents) return;
+    declaration_.RequireReaderVersion(2, "a mask (.msk)");
     grid_.DeclareMissingValue(declaration_.missing_value);
     if (grid_.missing_value.empty())
       throw InvalidOutput(
@@ -109,7 +110,10 @@ class GridCompleter {
     const std::vector<std::string> texts = ListXmlTexts(auxiliary_text_, "SRS");
     if (!texts.empty() && (is_tiff_ || system.empty())) {
       const std::string other = ParseSystem(texts[0], "an SRS in its .aux.xml file");
-      if (!FindEpsgCodes(other) || FindEpsgCodes(other) != FindEpsgCodes(system)) system = other;
+      if (other != system && (!FindEpsgCodes(other) || FindEpsgCodes(other) != FindEpsgCodes(system))) {
+        declaration_.RequireReaderVersion(2, "an SRS in a .aux.xml file");
+        system = other;
+      }
     }
     if (is_tiff_ && system.empty()) system = ReadProjectionFile();
     grid_.attributes[kReferenceSystemAttribute] = system;
@@ -127,7 +131,11 @@ class GridCompleter {
     if (texts.size() != band_count || std::ranges::count(texts, texts[0]) != std::ssize(texts))
       throw InvalidOutput(fmt::format("has bands that differ in their {}; save it with --output-file",
                                       ToLowerCase(element_name)));
-    if (const auto number = ParseNumber<double>(TrimWhitespace(texts[0]))) return *number;
+    if (const auto number = ParseNumber<double>(TrimWhitespace(texts[0]))) {
+      if (number != (own_text ? ParseNumber<double>(TrimWhitespace(own_text.mapped())) : default_value))
+        declaration_.RequireReaderVersion(2, "a scale or an offset in a .aux.xml file");
+      return *number;
+    }
     throw InvalidOutput(fmt::format("has the {} {}, which is no number; save it with --output-file",
                                     ToLowerCase(element_name), QuoteText(texts[0])));
   }
@@ -136,6 +144,7 @@ class GridCompleter {
     if (auxiliary_text_.find("<GCPList") != std::string::npos) RefuseControlPoints();
     std::vector<std::string> texts = ListXmlTexts(auxiliary_text_, "GeoTransform");
     if (texts.empty()) return std::nullopt;
+    declaration_.RequireReaderVersion(2, "a GeoTransform in a .aux.xml file");
     std::ranges::replace(texts[0], ',', ' ');
     if (const std::optional<GridTransform> transform = ParseSixNumbers(texts[0])) return transform;
     throw InvalidOutput(
@@ -150,6 +159,7 @@ class GridCompleter {
                                          std::string(is_tiff_ ? ".tfw" : ".wld")}) {
       const std::optional<std::string> text = companions_.ReadCompanion(extension);
       if (!text) continue;
+      if (extension != ".tfw") declaration_.RequireReaderVersion(2, "the world file " + extension);
       std::string first_words;
       for (RecordReader reader(*text, kWhitespaceDelimiter); reader.ReadRecord();)
         first_words.append(reader.cells()[0]).append(" ");
@@ -181,7 +191,9 @@ class GridCompleter {
                                          std::regex::icase);
     const std::string text(TrimWhitespace(RemoveFileMarks(companions_.ReadCompanion(".prj").value_or(""))));
     if (!std::regex_search(text.substr(0, kPrefixSize), kSystemStart)) return "";
-    return ParseSystem(text, "a projection file (.prj)");
+    std::string system = ParseSystem(text, "a projection file (.prj)");
+    if (ParseEpsgCodes(system)) declaration_.RequireReaderVersion(2, "an EPSG code in a .prj file");
+    return system;
   }
 
   const OutputDeclaration& declaration_;

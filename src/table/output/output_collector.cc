@@ -9,7 +9,6 @@
 #include "base/quantity.h"
 #include "datatype/precision.h"
 #include "table/output/array_reader.h"
-#include "table/output/file_set.h"
 #include "table/output/mapped_file.h"
 #include "table/output/producer_abi.h"
 #include "wire/result_batch.h"
@@ -26,6 +25,13 @@ Field MakeStandardOutputField() {
 Field MakeDigestField() {
   return {std::string(kExecutableDigestField),
           Type::MakeArray(Type::MakeScalar(CType::kChar, Abi{}), {kExecutableDigestSize})};
+}
+
+bool HasTimeRankField(const MemberDefinition& definition) {
+  return definition.SavesDirectoryDetails() &&
+         std::ranges::any_of(definition.outputs, [](const OutputOption& output) {
+           return output.kind == OutputKind::kFile && !output.text.starts_with(kKeptFilePrefix);
+         });
 }
 
 void CheckResultSize(uint64_t size) {
@@ -80,6 +86,7 @@ TypePtr MakeResultType(const MemberDefinition& definition) {
   if (!definition.discards_standard_output) fields.push_back(MakeStandardOutputField());
   for (const OutputDeclaration& output : ParseOutputDeclarations(definition.outputs))
     fields.push_back(output.MakeField());
+  if (HasTimeRankField(definition)) fields.push_back(MakeTimeRankField());
   fields.push_back(MakeDigestField());
   return Type::MakeRecord(std::move(fields));
 }
@@ -88,11 +95,15 @@ OutputCollector::OutputCollector(const MemberDefinition& definition, const std::
     : declarations_(ParseOutputDeclarations(definition.outputs)),
       requires_finite_values_(definition.requires_finite_values),
       saves_standard_output_(!definition.discards_standard_output),
-      has_check_(!definition.check_command.empty()) {
+      has_check_(!definition.check_command.empty()),
+      saves_directory_details_(definition.SavesDirectoryDetails()),
+      saves_time_ranks_(HasTimeRankField(definition)) {
   if (const auto abi = definition.output_abis.find(site_name); abi != definition.output_abis.end())
     producer_abi_ = ParseAbi(abi->second);
-  for (OutputDeclaration& output : declarations_)
+  for (OutputDeclaration& output : declarations_) {
     output.counts_empty_footer_lines = definition.counts_empty_footer_lines;
+    output.reader_version = definition.reader_version;
+  }
   const NameIndex columns(definition.column_names);
   for (const OutputDeclaration& output : declarations_)
     path_templates_.emplace_back(output.file, TextTemplate::Syntax::kBraces, "output " + output.name,
@@ -134,7 +145,7 @@ std::vector<std::pair<std::string, const OutputDeclaration*>> OutputCollector::L
 
 void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const std::string& path,
                                     const FinishedAttempt& attempt, std::vector<Field>& fields,
-                                    Bytes& output) {
+                                    TimeRanks& time_ranks, Bytes& output) {
   SharedBytes file_contents;
   CompanionFiles companions;
   std::string_view contents = attempt.standard_output;
@@ -154,7 +165,10 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
     if (declaration.kind == OutputKind::kFile && paths[0] != path) {
       CheckFileSize(declaration, size);
       fields.push_back({declaration.name, MakeFileSetType()});
-      return PackFileSet(attempt.scratch_path, paths, output);
+      if (!saves_directory_details_) return PackFileSet(attempt.scratch_path, paths, {}, output);
+      time_ranks[declaration.name] = RankModificationTimes(attempt.scratch_path, paths);
+      return PackFileSet(attempt.scratch_path, paths, ListEmptyDirectories(attempt.scratch_path, path),
+                         output);
     }
     if (paths.size() > 1) throw InvalidOutput(fmt::format("matches {} files; expected one", paths.size()));
     companions.output_path = attempt.scratch_path / paths[0];
@@ -184,6 +198,7 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
 ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt, Bytes& output) {
   const size_t initial_size = output.size();
   std::vector<Field> fields;
+  TimeRanks time_ranks;
   std::string subject = "the standard output";
   try {
     if (saves_standard_output_) {
@@ -197,8 +212,12 @@ ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt,
                     ? "the standard output"
                     : "output " + EscapeUnprintable(path);
       const size_t field_index = fields.size();
-      CollectOutput(declarations_[index], path, attempt, fields, output);
+      CollectOutput(declarations_[index], path, attempt, fields, time_ranks, output);
       SetStorePolicy(fields[field_index], declarations_[index].store);
+    }
+    if (saves_time_ranks_) {
+      fields.push_back(MakeTimeRankField());
+      PackTimeRanks(time_ranks, output);
     }
     fields.push_back(MakeDigestField());
     output.insert(output.end(), attempt.executable_digest.begin(), attempt.executable_digest.end());
@@ -206,6 +225,10 @@ ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt,
   } catch (const InvalidOutput& problem) {
     return {ExecutionOutcome::Kind::kFailure, subject + ' ' + problem.what()};
   } catch (const Error& error) {
+    if (error.code() == ErrorCode::kInvalidArgument) {
+      conflict_ = subject + ' ' + error.what();
+      return {ExecutionOutcome::Kind::kRefusal, *conflict_};
+    }
     if (error.code() != ErrorCode::kNotFound) throw;
     return {ExecutionOutcome::Kind::kRefusal, fmt::format("cannot read {}: {}", subject, error.what())};
   }

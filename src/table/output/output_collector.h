@@ -4,10 +4,12 @@
 #include <filesystem>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "datatype/field_attributes.h"
 #include "ensemble/ensemble.h"
 #include "table/input/text_template.h"
+#include "table/output/file_set.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -48,11 +50,14 @@ class OutputCollector {
   // On success, appends the packed result to `output`, and returns its type. Otherwise the outcome has a
   // message of one line, and the appended bytes are unspecified. Throws if the file system fails.
   ExecutionOutcome CollectOutputs(const FinishedAttempt& attempt, Bytes& output);
+  // Returns why the run must end, if CollectOutputs has found that since the previous call.
+  std::optional<std::string> TakeConflict() { return std::exchange(conflict_, std::nullopt); }
 
  private:
   std::string RenderPath(size_t index, uint64_t unit_id, std::span<const std::string_view> cells) const;
   void CollectOutput(const OutputDeclaration& declaration, const std::string& path,
-                     const FinishedAttempt& attempt, std::vector<Field>& fields, Bytes& output);
+                     const FinishedAttempt& attempt, std::vector<Field>& fields, TimeRanks& time_ranks,
+                     Bytes& output);
 
   std::vector<OutputDeclaration> declarations_;
   std::vector<TextTemplate> path_templates_;
@@ -60,6 +65,8 @@ class OutputCollector {
   bool requires_finite_values_;
   bool saves_standard_output_;
   bool has_check_;
+  bool saves_directory_details_, saves_time_ranks_;
+  std::optional<std::string> conflict_;
 };
 
 }  // namespace metacomm

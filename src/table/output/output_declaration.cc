@@ -267,6 +267,15 @@ Field OutputDeclaration::MakeField() const {
   return {name, has_variable_length ? Type::MakeVariableArray(type) : type, units, precision};
 }
 
+void OutputDeclaration::RequireReaderVersion(uint32_t version, std::string_view feature) const {
+  if (reader_version >= version) return;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("has {}, which the version of metacomm that began this run has misread, so its saved "
+                  "results may be wrong; add --recompute to compute them again",
+                  feature));
+}
+
 std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputOption>& options) {
   std::vector<OutputDeclaration> declarations;
   std::set<std::string> names = {std::string(kStandardOutputField), std::string(kExecutableDigestField)};

@@ -27,7 +27,8 @@ struct OutputDeclaration {
   std::string units;
   uint64_t header_size = 0;  // kArray: bytes to omit. kColumn: lines to omit.
   uint64_t trailer_size = 0;
-  bool counts_empty_footer_lines = true;  // Not in a run that a release up to 0.3.0 began.
+  bool counts_empty_footer_lines = true;     // Not in a run that a release up to 0.3.0 began.
+  uint32_t reader_version = kReaderVersion;  // See MemberDefinition.
   std::string column;  // kColumn: a name, a number from 1, or empty for every number in the file.
   bool has_declared_type = false, has_declared_shape = false;
   double precision = 0;
@@ -54,6 +55,9 @@ struct OutputDeclaration {
 
   // The field as far as the declaration determines it. A file that describes itself refines it.
   Field MakeField() const;
+  // A reader calls this if the output has a `feature` that the readers before `version` have misread. Throws
+  // kInvalidArgument if those may have saved results of this run, which must not be mixed with right ones.
+  void RequireReaderVersion(uint32_t version, std::string_view feature) const;
 };
 
 // Parses every "[NAME=]FILE[,KEY=VALUE...]". Throws kInvalidArgument.

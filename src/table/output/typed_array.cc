@@ -10,6 +10,7 @@
 #include "table/input/number_text.h"
 #include "table/input/text.h"
 #include "table/output/element_values.h"
+#include "table/output/output_declaration.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -89,9 +90,10 @@ void VisitMatches(ByteView elements, ByteView element, const Visitor& visit) {
 
 template <typename Float>
 TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type,
-                    std::string_view declared_text) {
+                    const OutputDeclaration* declaration) {
   constexpr auto kMarker = static_cast<Float>(kDefaultFloatFillValue);
-  const Float declared_marker = ParseNumber<Float>(declared_text).value_or(NAN);
+  const Float declared_marker =
+      declaration != nullptr ? ParseNumber<Float>(declaration->missing_value).value_or(NAN) : NAN;
   // The scale and the offset may have been rounded to floats. The next packed integer is still a value.
   const Float tolerance =
       std::min(2 * std::numeric_limits<float>::epsilon() * (std::abs(declared_marker) + std::abs(offset)),
@@ -106,7 +108,10 @@ TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c
   VisitElementValues(packed, [&](size_t, std::optional<double> value) {
     if (!value) throw InvalidOutput("has a scale factor for integers that a double cannot hold");
     Float number = static_cast<Float>(*value) * scale + offset;
-    if (std::abs(number - declared_marker) <= tolerance) number = declared_marker;
+    if (declaration != nullptr && std::abs(number - declared_marker) <= tolerance) {
+      if (number != declared_marker) declaration->RequireReaderVersion(2, "a scaled `missing` value");
+      number = declared_marker;
+    }
     std::memcpy(destination, &number, sizeof number);
     destination += sizeof number;
   });
@@ -236,12 +241,12 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
 }
 
 void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type,
-                              std::string_view declared_marker) {
+                              const OutputDeclaration* declaration) {
   if (scale == 1 && offset == 0) return;
-  TypedArray unpacked = unpacked_type == CType::kFloat
-                            ? UnpackAs(*this, static_cast<float>(scale), static_cast<float>(offset),
-                                       unpacked_type, declared_marker)
-                            : UnpackAs(*this, scale, offset, unpacked_type, declared_marker);
+  TypedArray unpacked =
+      unpacked_type == CType::kFloat
+          ? UnpackAs(*this, static_cast<float>(scale), static_cast<float>(offset), unpacked_type, declaration)
+          : UnpackAs(*this, scale, offset, unpacked_type, declaration);
   c_type = unpacked.c_type;
   format = unpacked.format;
   elements = std::move(unpacked.elements);

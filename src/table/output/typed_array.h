@@ -30,6 +30,8 @@ struct MissingHeader : InvalidOutput {
   using InvalidOutput::InvalidOutput;
 };
 
+struct OutputDeclaration;
+
 struct TypedArray {
   CType c_type = CType::kDouble;
   ScalarFormat format;
@@ -73,8 +75,9 @@ struct TypedArray {
   // Replaces the values outside these bounds by the missing value, which it chooses if there is none.
   void MarkInvalidValues(double minimum, double maximum);
   // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
-  // A value that differs from the number `declared_marker` only by that computation's rounding becomes it.
-  void UnpackValues(double scale, double offset, CType unpacked_type, std::string_view declared_marker = "");
+  // A value that differs from the `missing` of `declaration` only by that computation's rounding becomes it.
+  void UnpackValues(double scale, double offset, CType unpacked_type,
+                    const OutputDeclaration* declaration = nullptr);
 };
 
 // Returns an array without elements, of an integer type of fixed width, float or double.

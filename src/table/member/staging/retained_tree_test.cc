@@ -100,7 +100,7 @@ class StagingSimulation {
     if (random() % 8 == 0) scratch.AddLinks({{"d/e", {"f", true}}}, {});
     for (const InputFile& file : files_) scratch.AddInputFile(file, nullptr);
     if (random() % 2 == 0) scratch.AddDirectory("empty/directory");
-    scratch.DateOwnFiles({});
+    scratch.DateOwnFiles();
   }
 
   static void WriteThroughMapping(const FileDescriptor& file,

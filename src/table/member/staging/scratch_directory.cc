@@ -327,7 +327,7 @@ void ScratchDirectory::ShareInputFile(const InputFile& file, const FileCache& ca
 }
 
 // Otherwise make takes an old product for up to date with the member's own files.
-void ScratchDirectory::DateOwnFiles(const RankedTargets& ranked_targets) {
+void ScratchDirectory::DateOwnFiles() {
   if (retained_tree_ != nullptr) retained_tree_->FinishStaging();
   Duration own_time = start_time_;
   if (newest_time_ >= start_time_) {
@@ -336,14 +336,14 @@ void ScratchDirectory::DateOwnFiles(const RankedTargets& ranked_targets) {
       if (!output_matches_.contains(target)) SetModificationTime(path_ + '/' + target, own_time);
     }
   }
-  const int64_t rank_count = std::ssize(ranked_targets);
+  const int64_t rank_count = std::ssize(ranked_targets_);
   const Duration step = std::min<Duration>(kMaxTimeResolution, (own_time - newest_time_) / (rank_count + 1));
   Duration time = own_time - rank_count * step;
-  for (const auto& [rank, targets] : ranked_targets) {
+  for (const auto& [rank, targets] : ranked_targets_) {
     for (const std::string& target : targets) {
       if (!own_files_.contains(target)) continue;
       SetModificationTime(path_ + '/' + target, time);
-      RecordOutputMatch(target);
+      if (output_matches_.contains(target)) RecordOutputMatch(target);
     }
     time += step;
   }

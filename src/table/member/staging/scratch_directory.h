@@ -57,10 +57,12 @@ class ScratchDirectory {
   // With a `link_cache`, the file is a link to the copy there. Both must outlive this object.
   // With `may_copy_link`, the observer may replace the link by a copy, which later attempts then reuse.
   void AddInputFile(const InputFile& file, const FileCache* link_cache, bool may_copy_link = false);
-  // Call last. Makes the member's own files newer than the others, whose host may have a fast clock. Those in
-  // `ranked_targets` are the oldest of them, and get times in the order of their keys.
-  using RankedTargets = std::map<uint32_t, std::vector<std::string>>;
-  void DateOwnFiles(const RankedTargets& ranked_targets);
+  void RankOwnFile(const std::string& target, uint32_t time_rank) {
+    ranked_targets_[time_rank].push_back(target);
+  }
+  // Call last. Makes the member's own files newer than the others, whose host may have a fast clock. Those of
+  // RankOwnFile are the oldest of them, and get times in the order of their ranks.
+  void DateOwnFiles();
 
   const std::string& path() const { return path_; }
   const std::set<std::string>& files() const { return files_; }
@@ -138,7 +140,8 @@ class ScratchDirectory {
   std::vector<std::pair<std::string, const OutputDeclaration*>> value_outputs_;  // See MarkValueOutput.
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.
-  Duration newest_time_{};                             // Of the files that are not the member's own.
+  std::map<uint32_t, std::vector<std::string>> ranked_targets_;
+  Duration newest_time_{};  // Of the files that are not the member's own.
 };
 
 }  // namespace metacomm

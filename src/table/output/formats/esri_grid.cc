@@ -105,7 +105,8 @@ void ApplyHeader(const OutputDeclaration& declaration, const GridHeader& header,
 }
 
 // As in GDAL, a .flt file has floats of 32 bits, and any other unsigned bytes, unless the header differs.
-TypedArray MakeBinaryGrid(const GridHeader& header, bool is_float_file) {
+TypedArray MakeBinaryGrid(const OutputDeclaration& declaration, const GridHeader& header,
+                          bool is_float_file) {
   const std::string pixel_type = header.GetWord("pixeltype"), byte_order = header.GetWord("byteorder");
   const bool is_float = pixel_type.empty() ? is_float_file : pixel_type.starts_with("float");
   const bool is_signed =
@@ -117,6 +118,8 @@ TypedArray MakeBinaryGrid(const GridHeader& header, bool is_float_file) {
                     "type and missing",
                     QuoteText(pixel_type), header.description));
   }
+  if (!pixel_type.empty() && (is_float || is_signed) && pixel_type != "float" && pixel_type != "signedint")
+    declaration.RequireReaderVersion(2, "the pixeltype " + QuoteText(pixel_type));
   const uint64_t bit_count = header.GetLength("nbits", is_float ? 32 : 8);
   using enum CType;
   const auto types = is_float    ? std::map<uint64_t, CType>{{32, kFloat}, {64, kDouble}}
@@ -184,7 +187,7 @@ TypedArray ReadEsriBinaryGrid(const OutputDeclaration& declaration, std::string_
                               std::string_view header_text, bool is_float_file) {
   GridHeader header = ReadHeader(header_text, true);
   header.description = "its header file (.hdr)";
-  TypedArray grid = MakeBinaryGrid(header, is_float_file);
+  TypedArray grid = MakeBinaryGrid(declaration, header, is_float_file);
   const uint64_t band_count = header.GetLength("nbands", 1), row_count = header.GetLength("nrows"),
                  column_count = header.GetLength("ncols");
   grid.shape = {band_count, row_count, column_count};

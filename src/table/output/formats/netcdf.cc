@@ -174,7 +174,7 @@ class NetcdfReader {
     if (FindElementType(variable.GetType(), false).value_or(CType::kChar) == CType::kChar)
       throw InvalidOutput(fmt::format("has a NetCDF variable {} that does not hold numbers",
                                       QuoteText(declaration.variable)));
-    TypedArray array = ReadArray(variable, false, declaration.missing_value);
+    TypedArray array = ReadArray(variable, false, &declaration);
     if (declaration.saves_coordinates) AddCoordinates(variable, array);
     AddGridMapping(variable, array);
     return array;
@@ -340,7 +340,7 @@ class NetcdfReader {
 
   // CF allows no missing value in the coordinate of a dimension.
   TypedArray ReadArray(const Variable& variable, bool is_dimension_coordinate = false,
-                       std::string_view declared_marker = "") {
+                       const OutputDeclaration* declaration = nullptr) {
     const nc_type type = variable.GetType();
     TypedArray array =
         MakeEmptyArray(FindElementType(type, ToLowerCase(variable.ReadText("_Unsigned")) == "true").value());
@@ -380,7 +380,7 @@ class NetcdfReader {
         range.is_float && !array.format.is_float() && (!scale.empty() || !offset.empty());
     if (!is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     array.UnpackValues(scale.empty() ? 1 : scale[0], offset.empty() ? 0 : offset[0],
-                       is_single ? CType::kFloat : CType::kDouble, declared_marker);
+                       is_single ? CType::kFloat : CType::kDouble, declaration);
     if (is_unpacked) array.MarkInvalidValues(range.minimum, range.maximum);
     return array;
   }

@@ -458,8 +458,10 @@ bool CellReader::AppendTouchingNumbers(std::string_view cell) {
     return false;
   // A format that writes "+" does so for each number, so "10+50.25" is a river station.
   if (parts.size() > 1 && parts[1].starts_with('+') && !cell.starts_with('+') &&
-      ClassifyCell(parts[0]) == CellKind::kInteger)
+      ClassifyCell(parts[0]) == CellKind::kInteger) {
+    declaration_.RequireReaderVersion(2, "a river station");
     return false;
+  }
   for (size_t index = 0; index < parts.size(); ++index) {
     std::string_view number = parts[index];
     if (index + 1 < parts.size() && IsBareExponent(cell, number, parts[index + 1]))

@@ -366,7 +366,11 @@ class TextReading {
 
   template <typename Number>
   void AppendNumber(std::string_view cell) {
-    if (IsMissingText(cell)) return array_.AppendElements(AsText(array_.missing_value));
+    if (IsMissingText(cell)) {
+      if (ClassifyCell(cell) != CellKind::kText && cell != declaration_.missing_value)
+        declaration_.RequireReaderVersion(2, "a number of missing_text");
+      return array_.AppendElements(AsText(array_.missing_value));
+    }
     std::string_view number = cell;
     std::optional<Number> value = decimal_mark_ == ',' ? std::nullopt : ParseNumber<Number>(cell);
     if (!value) value = ParseNumber<Number>(number = NormalizeCell(cell));

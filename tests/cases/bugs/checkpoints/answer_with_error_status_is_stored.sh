@@ -5,7 +5,6 @@
 # Expected: the volume 3 of an undisturbed run.
 # Cause: CommitGate::RecordExit takes only another signal for a failed answer, and no other nonzero status.
 # CONTROL=1 raises no exception.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.py <<PYTHON

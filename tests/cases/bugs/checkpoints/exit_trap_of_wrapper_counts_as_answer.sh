@@ -7,7 +7,6 @@
 # Expected: the volume 3 of an undisturbed run.
 # Cause: CommitGate::RecordExit takes a death by the signal itself for an answer, even if no file was written after the signal.
 # CONTROL=1 omits the trap.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.sh <<SCRIPT

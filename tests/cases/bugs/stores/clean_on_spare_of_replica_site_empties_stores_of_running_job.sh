@@ -15,7 +15,7 @@ add_ssh_site arm 9200 127.0.0.5
 member_seconds=0 write_table 12
 hold_rows 11
 echo 'seq $1 99 > grid.txt' >> member.sh
-start_run 127.0.0.1 "${table_options[@]}" --output-column grid=grid.txt,store=site
+start_run 127.0.0.1 "${table_options[@]}" --output-column grid=grid.txt,shape=N,store=site
 wait_for_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] == 11"
 
 host=$([ -n "${CONTROL:-}" ] && echo 127.0.0.3 || echo 127.0.0.4)

@@ -19,7 +19,7 @@ write_settings
 printf '[[site]]\nname = "lab"\nworkers = 0\naddress = "127.0.0.1"\nfirst_port = 20000\n' >> sites.toml
 add_ssh_site campus 21000 127.0.0.2
 run_metacomm 127.0.0.1 run --quiet --config "$work_directory/sites.toml" --output "$output_directory" \
-  --table "$work_directory/rows.csv" --output-column grid=-,store=site -- seq 0 '{row}' || report_setup_error "$(get_message)"
+  --table "$work_directory/rows.csv" --output-column grid=-,shape=N,store=site -- seq 0 '{row}' || report_setup_error "$(get_message)"
 [ -z "${CONTROL:-}" ] || mkdir disks/127.0.0.4/home/other
 cp -a disks/127.0.0.1/home/out disks/127.0.0.4/home/ || report_setup_error "cp failed"
 run_metacomm 127.0.0.1 verify "$output_directory" --stored-fields || report_setup_error "the original lacks fields: $(get_message)"

@@ -15,7 +15,7 @@ write_settings '[[site]]' 'name = "lab"' 'launcher = "manual"' "hosts = [$hosts]
 metacomm init --config sites.toml --job job > /dev/null || report_setup_error "metacomm init failed"
 member_seconds=0 write_table 10
 echo 'seq $1 99 > grid.txt' >> member.sh
-start_run 127.0.0.1 --job "$PWD/job" "${table_options[@]}" --output-column grid=grid.txt,store=site
+start_run 127.0.0.1 --job "$PWD/job" "${table_options[@]}" --output-column grid=grid.txt,shape=N,store=site
 program_path=disks/127.0.0.1/home/out/table_program
 wait_for_host_status 127.0.0.1 "status['is_current']"
 wait_until $hang_timeout test -s $program_path || report_setup_error "$(tail -n 1 127.0.0.1.log)"

@@ -16,7 +16,7 @@ printf '%s\n' 'replica_hosts = ["127.0.0.2", "127.0.0.3"]' '[[site]]' 'name = "c
 { echo row; seq 5; } > rows.csv
 printf '#!/bin/sh\nseq $1 99 > grid.txt\n' > member.sh
 chmod +x member.sh
-table_options=(--table "$work_directory/rows.csv" --output-column 'grid=grid.txt,store=site')
+table_options=(--table "$work_directory/rows.csv" --output-column 'grid=grid.txt,shape=N,store=site')
 program=("$work_directory/member.sh" '{row}')
 run_metacomm() { run_on_host "$1" timeout $hang_timeout metacomm "${@:2}" > command.log 2>&1; }
 

@@ -11,7 +11,7 @@ write_table 4
 write_local_site 2
 mkdir -p scratch/me
 echo "store_directory = \"$PWD/scratch/me\"" >> sites.toml
-run_job "$hang_timeout" --config sites.toml --table table.csv --output-column y=-,store=site -- seq '{x}'
+run_job "$hang_timeout" --config sites.toml --table table.csv --output-column y=-,shape=N,store=site -- seq '{x}'
 require_success "the run"
 # An empty mount point stands for the missing file system.
 is_control || { mv scratch detached; mkdir scratch; }

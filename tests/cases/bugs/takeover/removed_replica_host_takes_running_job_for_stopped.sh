@@ -12,7 +12,7 @@ write_sites() { write_settings 'order = "id"'; add_ssh_site lab 9000 "$@"; }
 member_seconds=0 write_table 12
 hold_rows 11
 echo 'seq $1 99 > grid.txt' >> member.sh
-table_options+=(--output-column 'grid=grid.txt,store=site')
+table_options+=(--output-column 'grid=grid.txt,shape=N,store=site')
 write_sites 127.0.0.{2..5}
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_host_status 127.0.0.1 "status['takeover']['is_available'] and status['saved_count'] == 11"
