@@ -9,6 +9,9 @@ add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 100 --min-median 0.9
 add_executable(skew_sweep skew_sweep.cc)
 target_link_libraries(skew_sweep PRIVATE scheduling_model)
 
+add_executable(simulate_lab simulate_lab.cc)
+target_link_libraries(simulate_lab PRIVATE scheduling_model)
+
 add_executable(resource_sweep resource_sweep.cc)
 target_link_libraries(resource_sweep PRIVATE scheduling_model)
 

@@ -5,8 +5,6 @@
 namespace metacomm::scheduling {
 namespace {
 
-constexpr Duration kInputProductionTime = 200ns;
-
 // Inputs are views of these bytes, which nothing reads.
 SharedBytes GetZeroBytes(uint64_t size) {
   static const std::shared_ptr<void> buffer(std::calloc(kMaxInputSize, 1), std::free);
@@ -40,7 +38,9 @@ JobModel::JobModel(JobShape job_shape, ModelOptions model_options)
       timings(ScaleTimings(options.timing_scale)),
       job(options.job),
       execution_counts(shape.units.size()),
-      open_unit_count_(shape.GetRoundSize()) {
+      open_unit_count_(shape.GetRoundSize()),
+      outcome_count_(options.saved_units.size()) {
+  log.saved_units = options.saved_units;
   job.reissue_timeout = FromSeconds(ToSeconds(job.reissue_timeout) * options.timing_scale);
   Rank first_rank = 1;
   for (const SiteShape& site : shape.sites) {
@@ -78,6 +78,13 @@ bool JobModel::RunUntil(double time) {
   });
   while (outcome_count_ < shape.units.size() && !has_timed_out) events.RunNext();
   return outcome_count_ == shape.units.size();
+}
+
+void JobModel::RetryUnits(const RangeSet& units) {
+  log.saved_units.Erase(units);
+  outcome_count_ -= units.size();
+  scheduler_->HandleGeneration(units);
+  ScheduleUnits();
 }
 
 void JobModel::AddUnit(const UnitShape& unit) {
@@ -125,10 +132,12 @@ void JobModel::MakeInputs(InputRequest request) {
     if (std::ranges::adjacent_find(units, std::not_equal_to(), &UnitShape::input_size) == units.end())
       block.end_offsets.clear();
   }
-  events.Schedule(50us, [this, request = std::move(request), blocks = std::move(blocks), unit_count,
+  const Duration production_time = options.input_production_time * unit_count;
+  production_end_ = std::max(production_end_, events.now()) + (options.delays_inputs ? production_time : 0s);
+  events.ScheduleAt(production_end_ + 50us, [this, request = std::move(request), blocks = std::move(blocks), production_time,
                          epoch = log.epochs.size()] {
     if (epoch != log.epochs.size()) return;
-    scheduler_->HandleInputs(request, blocks, kInputProductionTime * unit_count, events.now());
+    scheduler_->HandleInputs(request, blocks, production_time, events.now());
     ScheduleUnits();
   });
 }
@@ -163,6 +172,18 @@ double JobModel::ComputeWorkRatio() const {
   for (const Execution& execution : executions)
     seconds += execution.end_time.value_or(GetTime()) - execution.time;
   return seconds / saved_seconds;
+}
+
+std::vector<double> JobModel::ListReissueDelays() const {
+  std::vector<double> delays;
+  std::map<uint64_t, double> loss_times;
+  for (const Execution& execution : executions) {
+    if (const auto loss = loss_times.extract(execution.unit_id); loss && loss.mapped() <= execution.time)
+      delays.push_back(execution.time - loss.mapped());
+    if (execution.end_time && !execution.has_succeeded) loss_times[execution.unit_id] = *execution.end_time;
+  }
+  std::ranges::sort(delays);
+  return delays;
 }
 
 Behaviour JobModel::StartExecution(Execution execution) {

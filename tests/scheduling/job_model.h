@@ -51,6 +51,9 @@ struct ModelOptions {
   std::optional<double> checkpoint_seconds;  // Between the checkpoints of an execution.
   // Optional, for a job whose caller adds and opens the units. Without a site, they have failed.
   std::function<void(const RangeSet& units, std::optional<SiteIndex> site)> handle_outcomes;
+  RangeSet saved_units;  // Before the start, as after a retry of the others. Only with one round.
+  Duration input_production_time = 200ns;  // Per unit.
+  bool delays_inputs = false;              // Otherwise that time is only reported to the scheduler.
 };
 
 // Calls a function at the earliest time that has been requested since the previous call.
@@ -75,6 +78,8 @@ class JobModel : private LeaseScheduler::Environment {
   // Replaces the master, which keeps only its log. It opens the rounds after the first `replay_time` later.
   void RestartMaster(Duration replay_time = {});
 
+  // Discards the results of `units`, which are saved, as `metacomm retry` does.
+  void RetryUnits(const RangeSet& units);
   void AddUnit(const UnitShape& unit);
   // Call it after a change to the scheduler.
   void ScheduleUnits();
@@ -91,6 +96,8 @@ class JobModel : private LeaseScheduler::Environment {
   Behaviour StartExecution(Execution execution);
   // The seconds of all executions, as a multiple of those of one complete execution per unit.
   double ComputeWorkRatio() const;
+  // From the end of each execution without a result to the next start of its unit, ascending.
+  std::vector<double> ListReissueDelays() const;
 
   JobShape shape;
   const ModelOptions options;
@@ -121,6 +128,7 @@ class JobModel : private LeaseScheduler::Environment {
   Alarm alarm_{events, [this] { ScheduleUnits(); }};
   std::vector<std::unique_ptr<SiteModel>> sites_;
   uint64_t open_unit_count_ = 0, outcome_count_ = 0;
+  TimePoint production_end_;  // Of the latest request for inputs.
 };
 
 }  // namespace metacomm::scheduling

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <numbers>
 #include <random>
+#include <sstream>
 
 #include "makespan_bound.h"
 
@@ -134,6 +136,20 @@ std::vector<Member> DrawMembers(uint64_t seed, size_t count, double sigma, doubl
                        static_cast<float>(random.DrawFraction())};
     member.seconds = std::exp(sigma * (std::sqrt(explained / 2) * (first + second) +
                                        std::sqrt(1 - explained) * random.DrawNormal()));
+  }
+  return members;
+}
+
+std::vector<Member> ReadMembers(const std::string& path) {
+  std::ifstream file(path);
+  std::vector<Member> members;
+  std::string line;
+  for (std::getline(file, line); std::getline(file, line);) {
+    Member& member = members.emplace_back();
+    std::istringstream cells(line);
+    for (std::string cell; std::getline(cells, cell, ',');) member.features.push_back(std::stof(cell));
+    member.seconds = member.features.back();
+    member.features.pop_back();
   }
   return members;
 }

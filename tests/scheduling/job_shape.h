@@ -44,6 +44,9 @@ struct SiteShape {
   uint32_t hosts_per_allocation = 0;
   double queue_seconds = 0;
   std::vector<HostLoss> host_losses;  // Only with hosts_per_allocation.
+  bool staggers_allocations = false;  // Likewise. The first ones last for 30 to 100% of the others.
+  // A report to the master is late by up to this many seconds, as on a busy gateway or behind results.
+  double report_jitter = 0;
 };
 
 struct UnitShape {
@@ -84,6 +87,9 @@ std::vector<Member> DrawMembers(uint64_t seed, size_t count, double sigma, doubl
 // Returns a shape whose units are drawn from `members`, scaled to `mean_seconds`.
 JobShape DrawSkewedShape(uint64_t seed, const std::vector<Member>& members, std::vector<SiteShape> sites,
                          size_t unit_count, double mean_seconds);
+
+// Reads a CSV file whose last column has the seconds, and whose others have the features.
+std::vector<Member> ReadMembers(const std::string& path);
 
 // Returns the shape that `seed` selects from the ranges in docs/internals/scheduling.md.
 JobShape DrawShape(uint64_t seed);

@@ -1,6 +1,7 @@
 #include "site_model.h"
 
 #include <csignal>
+#include <ranges>
 
 namespace metacomm::scheduling {
 namespace {
@@ -31,6 +32,15 @@ void LinkModel::Send(TrafficClass traffic_class, uint64_t size, std::function<vo
     control_size_ += size;
   }
   if (end < 4e9) model_.events.ScheduleAt(model_.ToTimePoint(end + site_.delay), std::move(deliver));
+}
+
+void LinkModel::SendReport(uint64_t size, std::function<void()> deliver) {
+  if (site_.report_jitter == 0) return Send(TrafficClass::kControl, size, std::move(deliver));
+  const double fraction = static_cast<double>(random_()) / std::minstd_rand::max();
+  report_end_ = std::max(report_end_ + 1e-6, model_.GetTime() + fraction * site_.report_jitter);
+  model_.events.ScheduleAt(model_.ToTimePoint(report_end_), [this, size, deliver = std::move(deliver)] {
+    Send(TrafficClass::kControl, size, deliver);
+  });
 }
 
 class SiteModel::Worker : private WorkerEnvironment {
@@ -290,7 +300,7 @@ void SiteModel::ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot) {
   rival_.reset();
   for (const LeaseMirror& mirror : snapshot) state_.ApplyMirror(mirror);
   const auto send_to_master = [this](const SessionId& session, const Message& message) {
-    uplink_.Send(TrafficClass::kControl, GetEncodedSize(message),
+    uplink_.SendReport(GetEncodedSize(message),
                  [this, session, message] { model_.HandleSiteMessage(session, message); });
   };
   dispatcher_.emplace(context_, ++term_, state_, static_cast<DispatcherEnvironment&>(*this), send_to_master,
@@ -347,16 +357,18 @@ bool SiteModel::IsHostDown(uint32_t host_index) const {
 void SiteModel::RenewAllocation(uint32_t allocation_index) {
   Allocation& allocation = allocations_[allocation_index];
   std::vector<uint32_t> worker_indices;
-  for (uint32_t index = 0; index < shape_.worker_count; ++index) {
-    if (GetAllocationIndex(index) != allocation_index) continue;
+  const auto all_indices = std::views::iota(uint32_t{0}, shape_.worker_count);
+  for (const uint32_t index : std::ranges::equal_range(
+           all_indices, allocation_index, {}, [&](uint32_t other) { return GetAllocationIndex(other); })) {
     if (allocation.is_pending || IsHostDown(GetHostIndex(index)) ||
         (workers_[index] != nullptr && workers_[index]->is_alive))
       return;
     worker_indices.push_back(index);
   }
-  allocation = {
-      model_.ToTimePoint(std::min(model_.GetTime() + shape_.queue_seconds + shape_.allocation_seconds, 1e8)),
-      true};
+  double seconds = shape_.allocation_seconds;
+  if (shape_.staggers_allocations && model_.GetTime() == 0)
+    seconds *= 0.3 + 0.7 * (allocation_index + 1.0) / (GetAllocationIndex(shape_.worker_count - 1) + 1);
+  allocation = {model_.ToTimePoint(std::min(model_.GetTime() + shape_.queue_seconds + seconds, 1e8)), true};
   model_.events.Schedule(FromSeconds(shape_.queue_seconds + kAllocationStartSeconds), [=, this, &allocation] {
     allocation.is_pending = false;
     for (const uint32_t index : worker_indices) StartAllocatedWorker(index);

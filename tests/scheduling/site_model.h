@@ -1,5 +1,7 @@
 #pragma once
 
+#include <random>
+
 #include "ensemble/site/site_dispatcher.h"
 #include "ensemble/worker/resources/resource_ledger.h"
 #include "ensemble/worker/worker_node.h"
@@ -13,12 +15,15 @@ class LinkModel {
   LinkModel(JobModel& model, const SiteShape& site) : model_(model), site_(site) {}
 
   void Send(TrafficClass traffic_class, uint64_t size, std::function<void()> deliver);
+  // Sends a control message that is late by up to SiteShape::report_jitter.
+  void SendReport(uint64_t size, std::function<void()> deliver);
   uint64_t control_size() const { return control_size_; }
 
  private:
   JobModel& model_;
   const SiteShape& site_;
-  double bulk_end_ = 0, control_end_ = 0;
+  double bulk_end_ = 0, control_end_ = 0, report_end_ = 0;
+  std::minstd_rand random_{1};
   uint64_t control_size_ = 0;
 };
 

@@ -5,7 +5,6 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
-#include <fstream>
 
 #include "job_model.h"
 #include "makespan_bound.h"
@@ -26,21 +25,6 @@ const std::vector<Regime> kRegimes = {
     {"rounds", 200, 5, 8, 20},         {"rounds-slow-site", 200, 5, 8, 20, 2},
     {"one-per-worker", 192, 1, 1, 60}, {"allocations", 192, 30, 1, 5, 1, 60},
     {"lab", 20'000, 100, 1, 10}};
-
-// The last column of the CSV file has the seconds, and the others the features.
-std::vector<Member> ReadMembers(const std::string& path) {
-  std::ifstream file(path);
-  std::vector<Member> members;
-  std::string line;
-  for (std::getline(file, line); std::getline(file, line);) {
-    Member& member = members.emplace_back();
-    std::istringstream cells(line);
-    for (std::string cell; std::getline(cells, cell, ',');) member.features.push_back(std::stof(cell));
-    member.seconds = member.features.back();
-    member.features.pop_back();
-  }
-  return members;
-}
 
 void RunRegime(const Regime& regime, const std::vector<Member>& members, uint64_t first_seed,
                uint64_t seed_count, bool keeps_id_order) {
