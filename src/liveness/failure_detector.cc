@@ -17,7 +17,7 @@ FailureDetector::FailureDetector(const LivenessTiming& timing, TimePoint now)
 
 void FailureDetector::AddMember(ProcessId process) {
   if (process.incarnation != 0) members_.erase({process.rank, 0});
-  members_.try_emplace(process, Member{.evidence_time = clock_.GetTime()});
+  members_.try_emplace(process, Member{.activity_time = clock_.GetTime(), .evidence_time = clock_.GetTime()});
 }
 
 bool FailureDetector::HandleConnection(ProcessId process, TimePoint now) {
@@ -35,7 +35,7 @@ void FailureDetector::RecordActivity(ProcessId process, TimePoint now) {
   const auto member = members_.find(process);
   if (member == members_.end()) return;
   member->second.heard_at = now;
-  member->second.evidence_time = last_rank_time_ = clock_.GetTime(now);
+  member->second.activity_time = member->second.evidence_time = last_rank_time_ = clock_.GetTime(now);
 }
 
 void FailureDetector::MonitorRank(Rank rank) {
@@ -73,8 +73,8 @@ LivenessReport FailureDetector::HandleReport(const LivenessReport& report, TimeP
   for (const auto& [process, silence] : report.silences) {
     const auto member = members_.find(process);
     if (member == members_.end() || silence < 0s) continue;
-    TimePoint& evidence_time = member->second.evidence_time;
-    evidence_time = std::max(evidence_time, clock_.GetTime(now) - silence);
+    for (TimePoint* time : {&member->second.activity_time, &member->second.evidence_time})
+      *time = std::max(*time, clock_.GetTime(now) - silence);
   }
   LivenessReport answer;
   for (const ProcessId& process : report.suspects) {
@@ -110,14 +110,19 @@ FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity c
   const bool was_paused = clock_.Update(now) > timing_.gateway_heartbeat_interval;
   const bool is_isolated = IsIsolated(connectivity);
   const TimePoint time = clock_.GetTime();
+  // While ranks do return between the pauses, these postpone a death by half a timeout in all, which keeps it
+  // within reissue_timeout.
+  const bool was_unreachable = was_paused && last_rank_time_ <= std::exchange(pause_time_, time);
   TickOutcome outcome;
   outcome.report.members = std::exchange(new_members_, {});
   const Duration suspicion_timeout = timing_.client_heartbeat_interval * 3 / 2;
   if (!is_isolated && !was_paused && time - oldest_evidence_time_ < suspicion_timeout) return outcome;
   oldest_evidence_time_ = time;
   for (auto& [process, member] : members_) {
-    if (is_isolated || (was_paused && time - member.evidence_time < timing_.rank_timeout * 3 / 4))
-      member.evidence_time = time;
+    const bool may_return = was_paused && time - member.evidence_time < timing_.rank_timeout * 3 / 4;
+    if (is_isolated || (may_return && was_unreachable)) member.activity_time = time;
+    if (is_isolated || may_return)
+      member.evidence_time = std::min(time, member.activity_time + timing_.rank_timeout / 2);
     oldest_evidence_time_ = std::min(oldest_evidence_time_, member.evidence_time);
     const Duration silence = time - member.evidence_time;
     if (silence >= timing_.rank_timeout) {

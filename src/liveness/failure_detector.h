@@ -61,7 +61,8 @@ class FailureDetector {
  private:
   struct Member {
     std::optional<TimePoint> heard_at;  // By this gateway.
-    TimePoint evidence_time;            // On clock_: the latest activity from any source.
+    TimePoint activity_time;  // On clock_: the latest from any source, or when no rank could be heard.
+    TimePoint evidence_time;  // The start of its timeout, which this gateway's pauses make later.
   };
   enum class Ending : uint8_t { kSilent, kExited };
 
@@ -77,6 +78,7 @@ class FailureDetector {
   std::map<ProcessId, Ending> endings_;
   std::deque<ProcessId> ending_order_;
   TimePoint last_rank_time_ = clock_.GetTime();       // When any rank was last heard.
+  TimePoint pause_time_;  // The end of this gateway's latest long pause.
   TimePoint last_connected_time_ = clock_.GetTime();  // When this gateway last had contact with its site.
 };
 

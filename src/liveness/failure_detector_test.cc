@@ -114,6 +114,32 @@ TEST_F(FailureDetectorTest, KeepsTheTimeoutOfARankThatWasLongSilentBeforeAPause)
   EXPECT_EQ(gateways_[0].dead, std::vector{kVictim});
 }
 
+TEST_F(FailureDetectorTest, RepeatedPausesKeepADeathWithinTheReissueTimeoutOfRunningTime) {
+  RunFor(10s);
+  SilenceVictim();
+  // Each cycle has 500 ms of running time, since four ticks of a pause count.
+  for (int count = 0; count < 4; ++count) {
+    RunFor(350ms);
+    gateways_[0].is_running = false;
+    RunFor(500ms);
+    gateways_[0].is_running = true;
+  }
+  EXPECT_EQ(gateways_[0].dead, std::vector{kVictim});
+}
+
+TEST_F(FailureDetectorTest, DeclaresNobodyDeadWhileNoRankCanReturnBetweenItsPauses) {
+  gateways_[1].is_running = false;
+  lone_connectivity_ = Connectivity::kNormal;
+  gateways_[0].heard = {};
+  for (int count = 0; count < 100; ++count) {
+    gateways_[0].is_running = false;
+    RunFor(1s);
+    gateways_[0].is_running = true;
+    RunFor(100ms);
+  }
+  EXPECT_EQ(CountDeaths(), 0U);
+}
+
 TEST_F(FailureDetectorTest, DeclaresNobodyDeadWhileItIsIsolated) {
   are_gateways_connected_ = false;
   lone_connectivity_ = Connectivity::kNone;

@@ -92,13 +92,14 @@ void InputStore::Erase(const RangeSet& units) {
   units_.Erase(units);
 }
 
+// Scattered units have a block each, so only those of the other units are visited.
 void InputStore::Prune(const RangeSet& live_units) {
-  for (auto block = blocks_.begin(); block != blocks_.end();) {
-    const bool is_live = !RangeSet(block->first, block->second.GetEndUnit()).Intersect(live_units).empty();
-    block = is_live ? std::next(block) : EraseResident(block);
+  const RangeSet dead_units = units_.Subtract(live_units);
+  for (const auto& [begin, end] : dead_units.ranges()) {
+    for (auto block = blocks_.lower_bound(begin); block != blocks_.end() && block->second.GetEndUnit() <= end;)
+      block = EraseResident(block);
   }
-  units_ = units_.Intersect(live_units);
-  units_.Insert(resident_units_);
+  EraseSpooled(dead_units);
 }
 
 void InputStore::Evict(uint64_t begin, uint64_t end) {

@@ -66,6 +66,13 @@ struct CommitCheck {
 
 // ---- Between a worker and its site's dispatcher. ----
 
+// Of a host with a time limit.
+struct HostTime {
+  Duration remaining_time{};
+  Duration time_limit{};  // The most that has remained for this worker.
+  METACOMM_FIELDS(remaining_time, time_limit)
+};
+
 // The first message to a dispatcher, or after a reconnection.
 struct WorkerAttach {
   uint64_t ensemble_hash = 0;
@@ -76,7 +83,8 @@ struct WorkerAttach {
   uint64_t generation = 0;   // In which that has started, or else of the description.
   HostDescription host;
   std::optional<ResourceNeeds> needs;  // Of `units`, or of the unit of another host that it serves.
-  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation, host, needs)
+  std::optional<HostTime> host_time;
+  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation, host, needs, host_time)
 };
 
 struct CheckpointReport {
@@ -87,13 +95,6 @@ struct CheckpointReport {
   std::string warning;
   uint64_t unit_id = 0;  // Set by WorkerNode.
   METACOMM_FIELDS(kind, progress, restart_count, warning, unit_id)
-};
-
-// Of a host with a time limit.
-struct HostTime {
-  Duration remaining_time{};
-  Duration time_limit{};  // The most that has remained for this worker.
-  METACOMM_FIELDS(remaining_time, time_limit)
 };
 
 struct WorkerProgress {
@@ -327,10 +328,11 @@ struct SiteReport {
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   std::vector<FenceRequest> fence_requests;
   std::map<uint64_t, uint64_t> exceeded_memory_sizes;  // By unit, which is returned.
+  Duration confirmation_delay{};  // From the arrival of the latest bytes of load.received_size to this report.
   METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation,
                   failed_units, avoided_units, outlasting_units, refused_units, refusal_messages, attempts,
                   executed_count, execution_time, failure_time, executions, ended_executions, unit_times,
-                  quarantined_workers, links, overdue_time, fence_requests, exceeded_memory_sizes)
+                  quarantined_workers, links, overdue_time, fence_requests, exceeded_memory_sizes, confirmation_delay)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.

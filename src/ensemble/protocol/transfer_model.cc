@@ -30,7 +30,7 @@ void TransferModel::RestartSample(TimePoint now) {
 }
 
 void TransferModel::RecordProgress(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
-                                   TimePoint now) {
+                                   TimePoint now, bool is_prompt) {
   if (std::exchange(pending_size_, pending_size) == 0) {
     if (IsSaturated() && now - progress_time_ > kIdleTimeFactor * (progress_time_ - busy_start_time_))
       late_sample_count_ = 1;
@@ -42,7 +42,7 @@ void TransferModel::RecordProgress(uint64_t pending_size, uint64_t delivered_siz
     sample_size_ += delivered_size;
     const Duration duration = now - sample_start_time_;
     const Duration max_duration = round_trip_time * 5 / 4 + timings_->queue_delay;
-    if (duration > max_duration) {
+    if (duration > max_duration && !is_prompt) {
       // The first confirmation of a busy period includes the round trip.
       late_sample_ = {sample_size_,
                       sample_start_time_ + (sample_start_time_ == busy_start_time_ ? round_trip_time : 0s),

@@ -113,6 +113,7 @@ void MasterSession::SendReport(SiteLoad load, Duration min_age, TimePoint now) {
   load.round_trip_time = round_trip_time_;
   report_.load = load;
   if (!is_first && !is_heartbeat_due && Serialize(report_) == Serialize(SiteReport{reported_load_})) return;
+  if (load.received_size > reported_load_.received_size) report_.confirmation_delay = now - transfer_time_;
   reported_load_ = load;
   report_time_ = now;
   report_.generation = state_.ensemble().generation;

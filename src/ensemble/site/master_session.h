@@ -28,7 +28,10 @@ class MasterSession {
 
   // See SiteHello. It applies until the master has answered.
   void SetFirstAfterRestart() { is_first_after_restart_ = true; }
-  void RecordTransfer(uint64_t size) { received_size_ += size; }
+  void RecordTransfer(uint64_t size, TimePoint now) {
+    received_size_ += size;
+    transfer_time_ = now;
+  }
   // A change causes no report of its own.
   DispatcherTotals& totals() { return totals_; }
   SiteReport& pending_report() { return report_; }
@@ -53,6 +56,7 @@ class MasterSession {
   TimePoint contact_time_, report_time_, link_report_time_;
   Duration round_trip_time_{};
   uint64_t received_size_ = 0;
+  TimePoint transfer_time_;  // When that last grew.
   DispatcherTotals totals_;
   SiteReport report_;
   // What the master has been told.

@@ -24,6 +24,8 @@ constexpr uint64_t kReadAheadSize = uint64_t{8} << 20;
 // A batch that is acknowledged sooner never reaches the disk; its sender still has a copy.
 constexpr Duration kSpoolDelay = 2s;
 constexpr Duration kSpoolInterval = 200ms;
+// A third of what a worker retains before it stops.
+constexpr uint64_t kPromptSpoolSize = uint64_t{512} << 10;
 constexpr Duration kStateWriteInterval = 1s;
 // A search for duplicates visits the whole backlog, and then takes about 2% of the time.
 constexpr Duration kDiscardIntervalPerBatch = 20us;
@@ -127,6 +129,7 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
     const uint64_t used_credit = std::min<uint64_t>(sender.credit, results->tail.size());
     sender.credit -= used_credit;
     worker_credit_ -= used_credit;
+    recent_size_ += results->tail.size();
     const bool is_first_delayed = delayed_size_ == 0;
     const uint64_t batch_id = InsertBatch(results->tail, BatchSummary::Of(results->tail),
                                           {peer, sender.id, results->batch_id, now});
@@ -319,7 +322,7 @@ void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
 
 void ResultRelay::HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now) {
   next_batch_to_spool_ = std::min(next_batch_to_spool_, batch_ids.front());
-  next_spool_time_ = now + kSpoolDelay;
+  spool_retry_time_ = now + kSpoolDelay;
   is_state_changed_ = true;
 }
 
@@ -437,7 +440,14 @@ void ResultRelay::Tick(TimePoint now) {
     next_acknowledgement_time_ = now + kAcknowledgementInterval;
     senders_to_acknowledge_.merge(std::exchange(workers_to_acknowledge_, {}));
   }
-  if (now < next_spool_time_) return;
+  // Behind a batch that has waited for kSpoolDelay, a worker would wait as long for room in its buffer.
+  const bool is_stalled =
+      !held_batches_.empty() && held_batches_.begin()->second.arrival_time < now - kSpoolDelay;
+  if (is_stalled && recent_size_ >= kPromptSpoolSize && now >= spool_retry_time_) {
+    recent_size_ = 0;
+    SpoolBatchesBefore(TimePoint::max());
+  }
+  if (now < std::max(next_spool_time_, spool_retry_time_)) return;
   next_spool_time_ = now + kSpoolInterval;
   if (!batches_to_release_.empty()) environment_.ReleaseSpool(std::exchange(batches_to_release_, {}));
   const auto oldest = held_batches_.lower_bound(next_batch_to_spool_);

@@ -131,7 +131,8 @@ class ResultRelay {
   PagedBatches paged_;
   SpoolUsage spool_usage_;
   uint64_t next_batch_to_spool_ = 0;
-  TimePoint next_spool_time_;
+  TimePoint next_spool_time_, spool_retry_time_;
+  uint64_t recent_size_ = 0;  // Of the batches that have arrived since all were last spooled.
   uint64_t next_batch_to_read_ = 0;
   RangeSet batches_to_release_;
   TimePoint next_discard_time_;

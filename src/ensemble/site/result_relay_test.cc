@@ -32,6 +32,7 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
 
   std::vector<uint64_t> sent_units_;
   std::vector<std::weak_ptr<void>> read_batches_;
+  size_t spooled_count_ = 0;
   ProcessContext context_;
   ResultRelay relay_{context_, *this, {}};
 
@@ -50,7 +51,7 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
   std::vector<LinkReport> GetLinkReports() override { return {}; }
   void RunStorageTask(StorageTask /*task*/) override {}
   void WriteState(const PersistentGatewayState& /*state*/) override {}
-  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> /*batches*/) override {}
+  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override { spooled_count_ += batches.size(); }
   void ReleaseSpool(const RangeSet& /*batch_ids*/) override {}
 
   std::vector<SharedBytes> batches_;
@@ -83,6 +84,18 @@ TEST_F(ResultRelayTest, KeepsNoSpooledBatchInMemoryAfterSendingIt) {
   EXPECT_EQ(std::ranges::count_if(read_batches_, &std::weak_ptr<void>::expired), 2);
   // A new receiver gets them from the spool again.
   EXPECT_THAT(ForwardResults(), testing::ElementsAre(0, 1, 0, 1));
+}
+
+TEST_F(ResultRelayTest, SpoolsLargeResultsAtOnceBehindOneThatHasWaited) {
+  const TimePoint start_time = TimePoint() + 1h;
+  for (uint64_t unit_id = 0; unit_id < 3; ++unit_id) ReceiveResult(unit_id, 200'000, start_time);
+  relay_.Tick(start_time + 1s);
+  EXPECT_EQ(spooled_count_, 0);
+  relay_.Tick(start_time + 3s);
+  EXPECT_EQ(spooled_count_, 3);
+  for (uint64_t unit_id = 3; unit_id < 6; ++unit_id) ReceiveResult(unit_id, 200'000, start_time + 3010ms);
+  relay_.Tick(start_time + 3010ms);
+  EXPECT_EQ(spooled_count_, 6);
 }
 
 TEST_F(ResultRelayTest, DelaysSmallResultsOnlyBrieflyAndWhileAllowed) {

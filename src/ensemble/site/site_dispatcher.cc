@@ -51,6 +51,7 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       session_(context, term, state, pool_, environment, timings_, std::move(send_to_master)),
       worker_presence_time_(now),
       usable_worker_time_(now),
+      master_message_time_(now),
       // The first term starts from the disk, whose leases may have been saved since. The master knows which.
       resume_time_(term == 1 ? now + timings.restart_time : now) {
   timings_.Validate();
@@ -99,6 +100,7 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
   worker.units = attach.units;
   worker.host_description = attach.host;
   if (attach.host.id == 0) worker.host_description.id = ComputeChecksum(AsBytes(worker.host));
+  if (attach.host_time) RecordHostTime(worker, *attach.host_time, now);
   worker.needs = attach.needs;
   worker.is_invited = attach.needs && attach.units.empty();
   worker.leader = worker.is_invited ? std::optional(ProcessId()) : std::nullopt;
@@ -116,6 +118,12 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
   is_check_due_ = true;
 }
 
+void SiteDispatcher::RecordHostTime(Worker& worker, const HostTime& host_time, TimePoint now) {
+  worker.deadline = now + host_time.remaining_time;
+  worker.time_limit = host_time.time_limit;
+  load_.time_limit = std::max(load_.time_limit, worker.time_limit);
+}
+
 void SiteDispatcher::SendDescription(Worker& worker, TimePoint now) {
   const auto size = static_cast<double>(state_.ensemble().tail.size());
   worker.description_time = now + FromSeconds(size / kMinWorkerBytesPerSecond);
@@ -126,11 +134,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   if (progress.has_side_effects && !std::exchange(directive_.has_side_effects, true) && state_.steering())
     state_.SetSteering({state_.steering()->is_paused, directive_.excluded_hosts, true});
   has_unobserved_workers_ = has_unobserved_workers_ || progress.is_unobserved;
-  if (progress.host_time) {
-    worker.deadline = now + progress.host_time->remaining_time;
-    worker.time_limit = progress.host_time->time_limit;
-    load_.time_limit = std::max(load_.time_limit, worker.time_limit);
-  }
+  if (progress.host_time) RecordHostTime(worker, *progress.host_time, now);
   if (progress.executed_count > 0) {
     // The master waits for the first duration.
     is_check_due_ = is_check_due_ || selector_.latest_unit_time() == 0s;
@@ -358,6 +362,8 @@ void SiteDispatcher::AwaitWorkerClaims(TimePoint now) {
 }
 
 void SiteDispatcher::RevalidateLeases(bool has_path, TimePoint now) {
+  // No answer is to be expected. A master that has had a session with another dispatcher rejects this one.
+  if (now >= master_message_time_ + timings_.restart_time) return;
   resume_time_ = std::max(resume_time_, now + timings_.restart_time);
   ResetSession(has_path, now);
 }
@@ -375,12 +381,13 @@ void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
 }
 
 void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message message, TimePoint now) {
+  master_message_time_ = now;
   is_check_due_ = is_check_due_ || !session_.IsMasterResponsive(now);
   if (!session_.AcceptMessage(session, now)) return;
   is_pass_due_ = true;
   std::visit(Overloaded{
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
-                 [&](const Lease& lease) { HandleLease(lease); },
+                 [&](const Lease& lease) { HandleLease(lease, now); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
                  [&](const FenceGrant& grant) { HandleFenceGrant(grant); },
                  [&](const SessionRejection&) {
@@ -394,7 +401,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
 }
 
 void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint now) {
-  session_.RecordTransfer(ensemble.tail.size());
+  session_.RecordTransfer(ensemble.tail.size(), now);
   is_check_due_ = true;
   if (ensemble.hash == state_.ensemble().hash) return;
   const uint64_t previous_generation = state_.ensemble().generation;
@@ -418,8 +425,8 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   unsaved_units_ = {};
 }
 
-void SiteDispatcher::HandleLease(const Lease& lease) {
-  session_.RecordTransfer(lease.GetSize());
+void SiteDispatcher::HandleLease(const Lease& lease, TimePoint now) {
+  session_.RecordTransfer(lease.GetSize(), now);
   is_check_due_ = true;
   const RangeSet units = GetUnits(lease.inputs);
   window_.SetScale(lease.window_scale);
@@ -434,6 +441,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
                                     ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
                                     : new_units;
   repeated_units_.Insert(queued_units.Subtract(new_units));
+  selector_.RecordExecutedUnits(queued_units.Subtract(new_units));
   state_.SetState(queued_units, lease.kind == LeaseKind::kCopy ? kCopy : kQueued);
   session_.pending_report().queued_units.Insert(units);
   for (const auto& [unit_id, record] : lease.attempts) {
@@ -560,6 +568,7 @@ uint64_t SiteDispatcher::StartUnits(Worker& worker, RangeSet units, UnitState so
     AssignUnits(worker, units, source == kReissued, now);
     if (source != kCopy && worker.units.size() > 1)
       prefetch_deadline_ = now + timings_.GetPrefetchReturnTime();
+    if (source == kCopy) selector_.RecordExecutedUnits(units);
     if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
       worker.copied_units = units;
     is_check_due_ = is_check_due_ || state_.leases()[kQueued].empty();
@@ -661,10 +670,11 @@ void SiteDispatcher::ReleaseWorker(Worker& worker) {
 }
 
 // A copy gets only an idle worker, but may keep it for long after other units have arrived. The youngest go
-// first.
+// first. A first copy may be its unit's only one at a connected site, and it stops at most one other.
 void SiteDispatcher::StopCopiesIfStarving(TimePoint now) {
   const auto& leases = state_.leases();
-  const uint64_t waiting_count = leases[kQueued].size() + leases[kRetry].size() + leases[kReissued].size();
+  const uint64_t waiting_count = leases[kQueued].size() + leases[kRetry].size() + leases[kReissued].size() +
+                                 selector_.SelectFirstCopies().size();
   if (waiting_count == 0 || load_.idle_count > 0 || now < resume_time_) starvation_time_ = now;
   if (now - starvation_time_ < std::max(timings_.silence_timeout, 2 * directive_.unit_time)) return;
   starvation_time_ = now;

@@ -34,7 +34,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   // No gateway of the site has been the dispatcher since its start.
   void SetFirstAfterRestart() { session_.SetFirstAfterRestart(); }
   // Another dispatcher may have run or returned the leased units. Begins a new session, and starts no unit
-  // until the master has answered, or for restart_time.
+  // until the master has answered, or for restart_time. Has no effect if it has been silent for that long.
   void RevalidateLeases(bool has_path, TimePoint now);
   void HandleMasterMessage(const SessionId& session, Message message, TimePoint now);
 
@@ -56,6 +56,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   void RequireConfirmation() override { directive_.confirms_failures = true; }
 
   void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
+  void RecordHostTime(Worker& worker, const HostTime& host_time, TimePoint now);
   void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
   // Returns whether `worker` was running the canary.
   bool EndCanaryWithoutResult(Worker& worker);
@@ -65,7 +66,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   void HandleFenceRequest(Worker& worker, const FenceRequest& request);
   void HandleFenceGrant(const FenceGrant& grant);
   void SendDescription(Worker& worker, TimePoint now);
-  void HandleLease(const Lease& lease);
+  void HandleLease(const Lease& lease, TimePoint now);
   void HandleDirective(SiteDirective directive, TimePoint now);
   void ClaimUnits(const RangeSet& units);
   void ReissueUnits(const RangeSet& candidates, TimePoint now);
@@ -124,6 +125,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   TimePoint check_time_, accounting_time_;
   TimePoint first_session_time_;
   TimePoint worker_presence_time_, usable_worker_time_;
+  TimePoint master_message_time_;  // Of the latest one, in any session.
   TimePoint resume_time_;  // No unit starts before it.
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;

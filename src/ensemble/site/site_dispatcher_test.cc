@@ -270,6 +270,13 @@ TEST_F(ReissueTest, RevalidatedLeasesWaitWhileTheMasterRejectsTheSession) {
   EXPECT_TRUE(HasState(UnitState::kStarted));
 }
 
+TEST_F(ReissueTest, PauseDelaysNoUnitWhileTheMasterIsSilent) {
+  now_ += 1min;
+  dispatcher_.RevalidateLeases(true, now_);
+  RequestUnit(2);
+  EXPECT_TRUE(HasState(UnitState::kStarted));
+}
+
 TEST_F(ReissueTest, WithoutACanaryOrTheMasterAUnitIsAProbeOncePerSilenceTimeout) {
   dispatcher_.ResetSession(false, now_);
   const auto count_failures = [&](Duration duration) {

@@ -7,8 +7,6 @@ namespace {
 
 // With checkpoints, an attempt needs only this long.
 constexpr Duration kMinCheckpointedTime = 2s;
-// The end of a large allocation leaves thousands of retries, and as many workers whose time is too short.
-constexpr uint32_t kMaxTooLongRetryCount = 16;
 
 }  // namespace
 
@@ -25,11 +23,14 @@ using enum UnitState;
 void UnitSelector::SetDurations(const DurationClasses& durations, const DurationClasses& path_lengths) {
   durations_.SetClasses(durations);
   path_lengths_.SetClasses(path_lengths);
+  too_long_units_.clear();
 }
 
 void UnitSelector::PruneDurations() {
   durations_.Prune(state_.leases().units());
   path_lengths_.Prune(state_.leases().units());
+  too_long_units_.clear();
+  repeated_copies_ = repeated_copies_.Intersect(state_.leases().units());
 }
 
 double UnitSelector::GetLikelyRatio(int32_t rank) const {
@@ -69,29 +70,47 @@ double UnitSelector::GetUsableSeconds(const Worker& worker, TimePoint now) const
 }
 
 RangeSet UnitSelector::SelectUnits(const Worker& worker, UnitState state, uint64_t count, TimePoint now) {
-  const double max_seconds = GetAdmittedSeconds(worker, now);
   const RangeSet& queue = state_.leases()[state];
-  const auto select_longest = [&](double min_seconds) {
-    const double factor = directive_.durations.site_factor;
-    return state == kQueued ? durations_.SelectLongest(queue, min_seconds / factor, max_seconds / factor, 1)
-                            : RangeSet();
-  };
   if (queue.empty() || count == 0) return {};
-  if (RangeSet units = select_longest(directive_.durations.due_seconds); !units.empty()) return units;
-  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirstUnits(queue, count) : select_longest(0);
+  if (state != kQueued) {
+    const auto select_fitting = [&](const RangeSet& units) {
+      const std::optional<uint64_t> unit_id = FindFittingUnit(worker, state, units, now);
+      if (!unit_id) return RangeSet();
+      return unit_id == units.front() ? SelectFirstUnits(units, count) : RangeSet::Of(*unit_id);
+    };
+    RangeSet units = state == kCopy ? select_fitting(SelectFirstCopies()) : RangeSet();
+    return units.empty() ? select_fitting(queue) : units;
+  }
+  const double max_seconds = GetAdmittedSeconds(worker, now);
+  if (RangeSet units = SelectLongestUnits(directive_.durations.due_seconds, max_seconds, 1); !units.empty())
+    return units;
+  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirstUnits(queue, count)
+                                                      : SelectLongestUnits(0, max_seconds, 1);
 }
 
-std::optional<uint64_t> UnitSelector::SelectRetry(const Worker& worker, TimePoint now) const {
+std::optional<uint64_t> UnitSelector::SelectRetry(const Worker& worker, TimePoint now) {
+  const RangeSet& units = state_.leases()[kRetry];
+  return units.empty() ? std::nullopt : FindFittingUnit(worker, kRetry, units, now);
+}
+
+std::optional<uint64_t> UnitSelector::FindFittingUnit(const Worker& worker, UnitState state,
+                                                      const RangeSet& units, TimePoint now) {
   const double max_seconds = GetAdmittedSeconds(worker, now);
-  uint32_t too_long_count = 0;
-  for (const auto& [begin, end] : state_.leases()[kRetry].ranges()) {
+  TooLongUnits& too_long = too_long_units_[state];
+  std::optional<RangeSet> other_units;
+  if (!too_long.units.empty() && max_seconds < too_long.min_seconds) other_units = units.Subtract(too_long.units);
+  for (const auto& [begin, end] : (other_units ? *other_units : units).ranges()) {
     for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
-      const AttemptRecord& record = state_.GetAttempts(unit_id);
-      if (!pool_.IsSuitableFor(worker, record, now)) continue;
-      // Each preemption shows that the prediction was too short, and hosts near their limit ask most often.
-      if (std::ldexp(PredictSeconds(unit_id), static_cast<int>(record.preemption_count)) <= max_seconds)
-        return unit_id;
-      if (++too_long_count == kMaxTooLongRetryCount) return std::nullopt;
+      double seconds = PredictSeconds(unit_id);
+      if (state == kRetry) {
+        const AttemptRecord& record = state_.GetAttempts(unit_id);
+        if (!pool_.IsSuitableFor(worker, record, now)) continue;
+        // Each preemption shows that the prediction was too short, and hosts near their limit ask most often.
+        seconds = std::ldexp(seconds, static_cast<int>(record.preemption_count));
+      }
+      if (seconds <= max_seconds) return unit_id;
+      too_long.units.Insert(unit_id);
+      too_long.min_seconds = std::min(too_long.min_seconds, seconds);
     }
   }
   return std::nullopt;

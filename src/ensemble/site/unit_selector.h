@@ -27,6 +27,8 @@ class UnitSelector {
   void SetLatestUnitTime(Duration time) { latest_unit_time_ = time; }
   // From now on, a host near its time limit may start any unit.
   void RecordCheckpoints() { has_checkpoints_ = true; }
+  // The site runs or has run `units`, so no further copy of them is a first one.
+  void RecordExecutedUnits(const RangeSet& units) { repeated_copies_.Insert(units); }
   // New units are leased, so the health checks begin again at the highest one.
   void RestartHealthChecks() { check_unit_id_ = 0; }
 
@@ -51,9 +53,11 @@ class UnitSelector {
   }
 
   // Returns at most `count` units of `state`: in id order, unless a long one is due or the first does not
-  // fit.
+  // fit. No unit waits behind one that does not fit, and no first copy behind a repeated one.
   RangeSet SelectUnits(const Worker& worker, UnitState state, uint64_t count, TimePoint now);
-  std::optional<uint64_t> SelectRetry(const Worker& worker, TimePoint now) const;
+  std::optional<uint64_t> SelectRetry(const Worker& worker, TimePoint now);
+  // Returns the units in kCopy that have had no execution at this site.
+  RangeSet SelectFirstCopies() const { return state_.leases()[UnitState::kCopy].Subtract(repeated_copies_); }
   // Returns a waiting unit for a worker with an open breaker, an empty set if it should run the canary, and
   // nullopt if it should wait.
   std::optional<RangeSet> SelectHealthCheck(const CircuitBreaker& breaker, bool is_master_responsive,
@@ -66,6 +70,17 @@ class UnitSelector {
   RangeSet SelectLongUnits();
 
  private:
+  // What searches have passed since the latest check or directive. The end of a large allocation leaves
+  // thousands of retries, and as many workers whose time is too short for them.
+  struct TooLongUnits {
+    RangeSet units;
+    double min_seconds = INFINITY;
+  };
+
+  // Returns the lowest of `units`, which are in `state`, that `worker` may start.
+  std::optional<uint64_t> FindFittingUnit(const Worker& worker, UnitState state, const RangeSet& units,
+                                          TimePoint now);
+
   const SchedulerTimings& timings_;
   const SiteDirective& directive_;
   const SiteLoad& load_;
@@ -73,6 +88,8 @@ class UnitSelector {
   const WorkerPool& pool_;
 
   DurationIndex durations_, path_lengths_;
+  std::map<UnitState, TooLongUnits> too_long_units_;
+  RangeSet repeated_copies_;
   Duration latest_unit_time_{};
   bool has_checkpoints_ = false;
   uint64_t check_unit_id_ = 0;  // The latest waiting unit that was selected as a health check.

@@ -46,6 +46,22 @@ TEST_F(UnitSelectorTest, EachPreemptionDoublesTheTimeThatARetryNeeds) {
   }
 }
 
+TEST_F(UnitSelectorTest, NoUnitWaitsBehindOthersThatDoNotFit) {
+  state_.AddInputs({{.first_unit = 10, .unit_count = 100}});
+  selector_.SetDurations({{DurationIndex::Classify(1), RangeSet::Of(105)}});
+  for (const UnitState state : {UnitState::kRetry, UnitState::kReissued, UnitState::kCopy}) {
+    state_.SetState({10, 110}, state);
+    const auto select_within = [&](Duration remaining_time) {
+      worker_.deadline = TimePoint(remaining_time);
+      return state == UnitState::kRetry ? selector_.SelectRetry(worker_, {}).value()
+                                        : selector_.SelectUnits(worker_, state, 2, {}).front();
+    };
+    EXPECT_EQ(select_within(1min), 105);
+    EXPECT_EQ(select_within(2min), 105);
+    EXPECT_EQ(select_within(11min), 10);
+  }
+}
+
 TEST_F(UnitSelectorTest, HealthChecksAlternateBetweenTheCanaryAndDescendingUnits) {
   state_.SetCanary(20);
   EXPECT_EQ(selector_.SelectHealthCheck({.failed_check_count = 1}, true, {}), RangeSet::Of(9));

@@ -90,6 +90,7 @@ void WorkerNode::SelectDispatcher() {
       ensemble_.hash, undelivered_units_, {},
       saved_units_,   GetRunningTime(),   running_unit_ ? batch_prototype_.generation : ensemble_.generation};
   attach.host = environment_.DescribeHost();
+  if (host_deadline_) attach.host_time = {*host_deadline_ - environment_.GetTime(), host_time_limit_};
   if (!attach.units.empty() || invitation_) attach.needs = needs_;
   for (const auto& [batch_id, entry] : outbox_.entries()) attach.delivered_units.Insert(entry.units);
   environment_.Send(*dispatcher_, attach);

@@ -116,6 +116,18 @@ struct LeasePlanner::Candidate {
     return count;
   }
 
+  // Returns those of `unleased_units` that precede the site's whole queue, as retried and returned ones do. They
+  // wait for no step.
+  RangeSet SelectOvertakenUnits(const RangeSet& unleased_units) const {
+    uint64_t end = UINT64_MAX;
+    for (const LeaseState state : {LeaseState::kInTransit, LeaseState::kQueued}) {
+      const RangeSet& units = site->leases[state];
+      if (!units.empty()) end = std::min(end, units.front());
+    }
+    if (end == UINT64_MAX) return {};
+    return unleased_units.Intersect({0, end}).Subtract(excluded_units).TakeFirst(std::min({needed_count, share, lease_limit}));
+  }
+
   // Returns the queued units that another site would save sooner, even after a recall's round trip.
   RangeSet SelectExcess(double finish_seconds, const RangeSet& ineligible_units) const {
     const uint64_t timely_count =
@@ -231,20 +243,31 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
   return candidates;
 }
 
-// Bounds a lease by the path's window, the site's storage, and the time that other sites wait for make_input.
+uint64_t LeasePlanner::CountUnitsPerLease() const {
+  return static_cast<uint64_t>(std::ceil(kMaxLeaseSize / (input_size_.GetMean() + kUnitOverheadSize)));
+}
+
+Duration LeasePlanner::GetPromptTransferTime(const SiteRecord& site) const {
+  return site.load.round_trip_time + FromSeconds(GetWindowScale(site) * ToSeconds(timings_.jitter_allowance) / 2);
+}
+
+// Bounds a plan's leases by the path's window, the site's storage, and the time that other sites wait for
+// make_input. However rare plans are, they can fill the window and keep make_input busy.
 void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   const SiteRecord& site = *candidate.site;
   const double scale = GetWindowScale(site);
-  const double window_size =
-      std::max(scale * kMinInputWindowSize,
-               site.input_path.GetWindowSize(timings_.GetResponseTime(site.load.round_trip_time, scale)));
+  const Duration latency = timings_.GetResponseTime(site.load.round_trip_time, scale);
+  const double window_size = std::max(scale * kMinInputWindowSize, site.input_path.GetWindowSize(latency));
   const double unit_size = input_size_.GetMean() + kUnitOverheadSize;
-  // A site can use no input of a lease until all have arrived. But it gets one lease per plan, and with many
-  // workers plans are rare.
-  const double request_size =
-      std::min(std::max(window_size / kStepCount,
-                        std::min(window_size / 2, site.load.usable_count * kUnitOverheadSize)),
-               kMaxLeaseSize);
+  // A site can use no input of a lease until all have arrived, so it gets only a few times what the path has
+  // carried in a plan's interval. Many workers get more, since they wait for the window to grow.
+  const double interval_size = std::max(2 * window_size * ToSeconds(plan_interval_) / ToSeconds(latency),
+                                        site.load.usable_count * kUnitOverheadSize);
+  const double max_size =
+      kMaxLeaseSize *
+      static_cast<double>(std::clamp<int64_t>(plan_interval_ / timings_.queue_delay, 1, kMaxInputRequestCount));
+  const double plan_size = std::min(std::clamp(interval_size, window_size / kStepCount, window_size / 2), max_size);
+  const double request_size = std::min(plan_size, kMaxLeaseSize);
   // Inputs that exceed the window fill the path only if a second one is on its way.
   const bool has_room =
       static_cast<double>(site.GetUnconfirmedSize()) +
@@ -260,11 +283,11 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   // are.
   const double mean_size = input_size_.GetMean();
   const double unit_count = mean_size > 0 && mean_size < kUnitOverheadSize / 2
-                                ? std::min(request_size / mean_size, kMaxLeaseSize / unit_size)
-                                : request_size / unit_size;
-  candidate.transfer_limit =
-      std::min(static_cast<uint64_t>(std::ceil(unit_count)),
-               std::max<uint64_t>(timings_.report_interval / kStepCount / input_production_time_, 1));
+                                ? std::min(plan_size / mean_size, max_size / unit_size)
+                                : plan_size / unit_size;
+  const Duration production_time = std::max<Duration>(timings_.report_interval / kStepCount, plan_interval_);
+  candidate.transfer_limit = std::min(static_cast<uint64_t>(std::ceil(unit_count)),
+                                      std::max<uint64_t>(production_time / input_production_time_, 1));
   candidate.lease_limit =
       std::min(candidate.transfer_limit,
                SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()));
@@ -508,6 +531,10 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
       if (candidate.unstarted_count < target_count - target_count / kStepCount)
         count = std::max(count, target_count - candidate.unstarted_count);
     }
+    if (count == 0) {
+      available_units = candidate.SelectOvertakenUnits(unleased_units);
+      count = available_units.size();
+    }
     if (count == 0) continue;
     if (available_units.empty()) {
       available_units = unleased_units.Subtract(candidate.excluded_units);
@@ -545,11 +572,41 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   return plans;
 }
 
+void LeasePlanner::PlanCopiesOfUnreachableSites(Candidate& candidate, const RangeSet& ineligible_units,
+                                                TimePoint now) {
+  const SiteRecord& site = *candidate.site;
+  if (!candidate.forecast.IsResponsive() || site.load.has_unobserved_workers) return;
+  RangeSet units;
+  for (const SiteRecord& other : sites_) {
+    if (other.contact != SiteContact::kConnected) units.Insert(other.leases.units());
+  }
+  for (const SiteRecord& other : sites_) {
+    if (other.contact == SiteContact::kConnected) units.Erase(other.leases.units());
+  }
+  // They last until the next lease, or the worker would start the stopped copy again.
+  const double wave_count = ToSeconds(timings_.GetResponseTime(site.load.round_trip_time)) /
+                            candidate.forecast.costs().seconds;
+  const auto count = static_cast<uint64_t>(site.load.usable_count * (2 + wave_count));
+  units = units.Subtract(ineligible_units)
+              .Subtract(candidate.excluded_units)
+              .TakeLast(std::min(SubtractOrZero(count, candidate.unstarted_count), candidate.lease_limit));
+  if (units.empty()) return;
+  RecordCopies(units, candidate.index, now);
+  candidate.plan.leased_units = std::move(units);
+  candidate.plan.kind = LeaseKind::kCopy;
+}
+
 void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units,
                               RangeSet unstarted_units, TimePoint now) {
   const auto count_idle = [](const Candidate& candidate) {
     return std::min(SubtractOrZero(candidate.needed_count, candidate.unstarted_count), candidate.lease_limit);
   };
+  // A site whose executions are all overdue may stop a copy for the units of an unreachable one.
+  for (Candidate& candidate : candidates) {
+    if (!candidate.has_copied_unit || !candidate.plan.leased_units.empty()) continue;
+    PlanCopiesOfUnreachableSites(candidate, ineligible_units, now);
+    ineligible_units.Insert(candidate.plan.leased_units);
+  }
   const auto first_idle = std::ranges::find_if(candidates, count_idle);
   if (first_idle == candidates.end()) return;
   const double allowance = ToSeconds(timings_.jitter_allowance);

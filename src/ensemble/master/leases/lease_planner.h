@@ -14,7 +14,7 @@ class LeasePlanner {
   struct SitePlan {
     RangeSet leased_units;
     LeaseKind kind = LeaseKind::kOriginal;
-    uint64_t size_limit = 0;  // Of the inputs of leased_units.
+    uint64_t size_limit = 0;  // Of the inputs of each lease.
     RangeSet recalled_units;
   };
 
@@ -43,6 +43,12 @@ class LeasePlanner {
     classified_units_ = units;
     has_lower_priority_ = has_lower_priority;
   }
+  // Precedes PlanLeases. A site's leases must last until the next plan.
+  void SetPlanInterval(Duration interval) { plan_interval_ = interval; }
+  // The most of a SitePlan's leased_units that one lease takes.
+  uint64_t CountUnitsPerLease() const;
+  // A transfer that is confirmed within this time has shown no queue, since load alone can delay it as much.
+  Duration GetPromptTransferTime(const SiteRecord& site) const;
   // For the ClassPlanner. `size_limit` is as in SitePlan.
   ClassPlanner::SiteEstimate EstimateSite(SiteIndex site, TimePoint now, uint64_t& size_limit) const;
   UnitCosts EstimateCosts(SiteIndex site) const;
@@ -88,6 +94,7 @@ class LeasePlanner {
   void ApplyInputLimits(Candidate& candidate) const;
   void PlanCopies(std::vector<Candidate>& candidates, RangeSet ineligible_units, RangeSet unstarted_units,
                   TimePoint now);
+  void PlanCopiesOfUnreachableSites(Candidate& candidate, const RangeSet& ineligible_units, TimePoint now);
   void RecordCopies(const RangeSet& units, SiteIndex site, TimePoint now);
 
   const std::vector<SiteRecord>& sites_;
@@ -98,6 +105,7 @@ class LeasePlanner {
   std::vector<MovingAverage> site_unit_seconds_;
   Duration assumed_unit_time_;                        // Until a unit has ended.
   Duration input_production_time_ = Duration::max();  // Per unit.
+  Duration plan_interval_{};
   std::vector<CopyGroup> copy_groups_;
   RangeSet classified_units_;
   bool has_lower_priority_ = false;

@@ -94,7 +94,7 @@ void LeaseScheduler::HandleGeneration(const RangeSet& units) {
     const RangeSet restored_units = SelectWithoutOutcome(log_, site.withdrawn_units.Intersect(units));
     site.withdrawn_units.Erase(restored_units);
     site.leases.SetState(restored_units, kStarted);
-    if (site.session) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
+    if (site.session) SendTransfer(site, ensemble_, {}, ensemble_.tail.size(), plan_time_);
   }
   RequeueUnits(units);
 }
@@ -153,7 +153,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t gateway_index, const 
   site.leases.Erase(previous_units.Subtract(hello.report.claimed_units));
   HandleReport(index, hello.report, now);
   RequeueUnits(previous_units);
-  if (hello.ensemble_hash != ensemble_.hash) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
+  if (hello.ensemble_hash != ensemble_.hash) SendTransfer(site, ensemble_, {}, ensemble_.tail.size(), now);
   ConfirmTransfers(site, 0, now);
 }
 
@@ -169,7 +169,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.is_given_up = false;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   if (site.is_draining) site.load.usable_count = site.load.idle_count = 0;
-  ConfirmTransfers(site, site.load.received_size - previous_size, now);
+  ConfirmTransfers(site, site.load.received_size - previous_size, now - report.confirmation_delay);
   DispatcherCounters& counters = site.counters[{site.session->incarnation, site.term}];
   counters.reissue_count = site.load.reissue_count;
   counters.totals = report.totals;
@@ -261,15 +261,20 @@ void LeaseScheduler::RaiseMemory(SiteIndex index, uint64_t unit_id, uint64_t exc
             job_.sites[index].name, "", 1});
 }
 
-void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
-  site.input_path.RecordProgress(site.GetUnconfirmedSize(), delivered_size, site.load.round_trip_time, now);
+// Only a queue measures a capacity. Otherwise a site that gets little would seem to have a slow path, and get
+// less still.
+void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint time) {
+  bool is_prompt = false;
   for (; !site.transfers.empty() && site.transfers.front().end_offset <= site.load.received_size;
        site.transfers.pop_front()) {
+    is_prompt = time - site.transfers.front().send_time <= planner_.GetPromptTransferTime(site);
     const RangeSet& units = site.transfers.front().units;
     site.leases.SetState(units.Intersect(site.leases[kInTransit]), kStarted);
     // The directive that announced an outcome may have overtaken the lease.
     site.directive.finished_units.Insert(units.Subtract(SelectWithoutOutcome(log_, units)));
   }
+  site.input_path.RecordProgress(site.GetUnconfirmedSize(), delivered_size, site.load.round_trip_time,
+                                 std::max(time, site.input_path.progress_time()), is_prompt);
 }
 
 void LeaseScheduler::ClaimUnits(SiteRecord& site, const RangeSet& units) {
@@ -374,7 +379,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   lease.path_lengths = predictor_.ListPathClasses(units);
   if (classes_.is_used()) lease.classes = classes_.SplitUnits(units);
   site.reclassified_units.Erase(units);
-  SendTransfer(site, std::move(lease), std::move(units), size);
+  SendTransfer(site, std::move(lease), std::move(units), size, now);
   ConfirmTransfers(site, 0, now);
 }
 
@@ -391,8 +396,8 @@ void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& 
   }
 }
 
-void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size) {
-  site.transfers.push_back({std::move(units), site.sent_size += size});
+void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size, TimePoint now) {
+  site.transfers.push_back({std::move(units), site.sent_size += size, now});
   environment_.SendToSite(site.gateway_index, site.session.value(), message);
 }
 
@@ -666,6 +671,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
       plan_time_ + std::max(min_interval, has_changed_ ? 0s : timings_.report_interval);
   if (now < due_time) return due_time;
   const Duration interval = now - std::exchange(plan_time_, now);
+  planner_.SetPlanInterval(min_interval);
   if (is_paused_) {
     stalls_.ResetDuration();
   } else {
@@ -703,7 +709,9 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     if (plan.kind == LeaseKind::kCopy) reissue_count_ += plan.leased_units.size();
     round_.unleased_units.Erase(plan.leased_units);
     site.leases.SetState(plan.leased_units, kInTransit);
-    RequestInputs(site, {{}, std::move(plan.leased_units), plan.size_limit, plan.kind});
+    const uint64_t max_count = planner_.CountUnitsPerLease();
+    while (!plan.leased_units.empty())
+      RequestInputs(site, {{}, plan.leased_units.TakeFirst(max_count), plan.size_limit, plan.kind});
   }
   has_changed_ = predictor_.has_stale_predictions();
   return now + (has_changed_ ? min_interval : timings_.report_interval);

@@ -116,7 +116,8 @@ class LeaseScheduler {
   void HandleReport(SiteIndex index, const SiteReport& report, TimePoint now);
   void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
   void RaiseMemory(SiteIndex index, uint64_t unit_id, uint64_t exceeded_size, TimePoint now);
-  void ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now);
+  // `time` is when a confirmation would have arrived if the site had sent it at once.
+  void ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint time);
   void ClaimUnits(SiteRecord& site, const RangeSet& units);
   // Makes those of `candidates` available that no site has and that have no outcome.
   void RequeueUnits(const RangeSet& candidates);
@@ -127,7 +128,7 @@ class LeaseScheduler {
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);
   void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
-  void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
+  void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size, TimePoint now);
   void SendDirective(SiteIndex index, TimePoint now);
   void ProvideCanaries(TimePoint now);
   void ResolveDeferredUnits(TimePoint now);

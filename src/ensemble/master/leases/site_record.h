@@ -30,6 +30,7 @@ struct SiteRecord {
   struct Transfer {
     RangeSet units;
     uint64_t end_offset = 0;  // The value of sent_size after it.
+    TimePoint send_time;
   };
 
   explicit SiteRecord(const SchedulerTimings& timings) : input_path(timings) {}
