@@ -78,7 +78,7 @@ class FailureDetector {
   std::map<ProcessId, Ending> endings_;
   std::deque<ProcessId> ending_order_;
   TimePoint last_rank_time_ = clock_.GetTime();       // When any rank was last heard.
-  TimePoint pause_time_;  // The end of this gateway's latest long pause.
+  TimePoint pause_time_;                              // The end of this gateway's latest long pause.
   TimePoint last_connected_time_ = clock_.GetTime();  // When this gateway last had contact with its site.
 };
 

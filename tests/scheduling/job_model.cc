@@ -134,8 +134,8 @@ void JobModel::MakeInputs(InputRequest request) {
   }
   const Duration production_time = options.input_production_time * unit_count;
   production_end_ = std::max(production_end_, events.now()) + (options.delays_inputs ? production_time : 0s);
-  events.ScheduleAt(production_end_ + 50us, [this, request = std::move(request), blocks = std::move(blocks), production_time,
-                         epoch = log.epochs.size()] {
+  events.ScheduleAt(production_end_ + 50us, [this, request = std::move(request), blocks = std::move(blocks),
+                                             production_time, epoch = log.epochs.size()] {
     if (epoch != log.epochs.size()) return;
     scheduler_->HandleInputs(request, blocks, production_time, events.now());
     ScheduleUnits();

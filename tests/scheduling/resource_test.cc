@@ -177,5 +177,37 @@ TEST(ResourceTest, EachUnitMayHaveItsOwnPriorityAndMemory) {
   EXPECT_GT(GetFirstExecution(model, 0).time, 190);
 }
 
+TEST(ResourceTest, SmallUnitsFillWhatManyLargerClassesLeave) {
+  const std::vector<SiteShape> sites = {WithHosts({4}, {4, uint64_t{32} << 30}),
+                                        WithHosts(MakeRemoteSite(4), {4, uint64_t{8} << 30})};
+  JobShape shape = MakeClassShape(sites, 1540, 1000, [](uint64_t unit_id) {
+    return UnitClass{{1, (unit_id < 40 ? 1024 : 20'000 + unit_id) << 20}};
+  });
+  for (uint64_t unit_id = 0; unit_id < 40; ++unit_id) shape.units[unit_id].seconds = 1;
+  JobModel model(shape);
+  model.RunUntil(30);
+  EXPECT_EQ(model.log.saved_units, RangeSet(0, 40));
+}
+
+TEST(ResourceTest, NegativePriorityStartsAfterTheUnitsWithoutAClass) {
+  for (const std::vector<SiteShape>& sites : {std::vector<SiteShape>{{4}}, MakeThreeSites(3)}) {
+    JobModel model(MakeClassShape(
+        sites, 160, 0.3, [](uint64_t unit_id) { return UnitClass{.priority = unit_id % 2 == 0 ? -1 : 0}; }));
+    ASSERT_TRUE(model.RunUntil(20));
+    const auto is_low = [](const Execution& execution) { return execution.unit_id % 2 == 0; };
+    const auto first_low = std::ranges::find_if(model.executions, is_low);
+    EXPECT_LE(std::count_if(first_low, model.executions.end(), std::not_fn(is_low)), 9) << sites.size();
+  }
+}
+
+TEST(ResourceTest, WaitingUnitsOfManyClassesAreAllCounted) {
+  JobModel model(MakeClassShape({WithHosts({4}, {4})}, 5000, 100, [](uint64_t unit_id) {
+    return UnitClass{.priority = static_cast<int32_t>(unit_id)};
+  }));
+  model.RunUntil(10);
+  EXPECT_THAT(model.scheduler().ListWaitingUnits(0),
+              testing::ElementsAre(testing::Field(&WaitingUnits::unit_count, 4996)));
+}
+
 }  // namespace
 }  // namespace metacomm::scheduling

@@ -74,9 +74,10 @@ void SimulateLab(const LabOptions& options) {
   const double step_seconds = options.timeline_seconds > 0 ? options.timeline_seconds : 3 * limit;
   while (!model.RunUntil(model.GetTime() + step_seconds) && model.GetTime() < 3 * limit) PrintSites(model);
   const std::vector<double> delays = model.ListReissueDelays();
-  fmt::print("{:.0f} s, {:.1f}% of {:.0f} s; {} re-issues, {} after more than 30 s, the worst after {:.1f} s\n",
-             model.GetTime(), 100 * limit / model.GetTime(), limit, delays.size(),
-             delays.end() - std::ranges::upper_bound(delays, 30), delays.empty() ? 0 : delays.back());
+  fmt::print(
+      "{:.0f} s, {:.1f}% of {:.0f} s; {} re-issues, {} after more than 30 s, the worst after {:.1f} s\n",
+      model.GetTime(), 100 * limit / model.GetTime(), limit, delays.size(),
+      delays.end() - std::ranges::upper_bound(delays, 30), delays.empty() ? 0 : delays.back());
 }
 
 }  // namespace

@@ -301,7 +301,7 @@ void SiteModel::ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot) {
   for (const LeaseMirror& mirror : snapshot) state_.ApplyMirror(mirror);
   const auto send_to_master = [this](const SessionId& session, const Message& message) {
     uplink_.SendReport(GetEncodedSize(message),
-                 [this, session, message] { model_.HandleSiteMessage(session, message); });
+                       [this, session, message] { model_.HandleSiteMessage(session, message); });
   };
   dispatcher_.emplace(context_, ++term_, state_, static_cast<DispatcherEnvironment&>(*this), send_to_master,
                       model_.events.now(), model_.timings);

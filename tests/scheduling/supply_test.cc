@@ -9,8 +9,9 @@ namespace {
 // Returns the share of its workers' time in which `site` has started equal units between the two times.
 double MeasureUtilization(JobModel& model, SiteIndex site, double start_time, double end_time) {
   model.RunUntil(end_time);
-  const size_t count = CountExecutions(
-      model, [&](const Execution& execution) { return execution.site == site && execution.time >= start_time; });
+  const size_t count = CountExecutions(model, [&](const Execution& execution) {
+    return execution.site == site && execution.time >= start_time;
+  });
   return static_cast<double>(count) * model.shape.units.back().seconds /
          (model.shape.sites[site].worker_count * (end_time - start_time));
 }
@@ -83,7 +84,8 @@ TEST(SupplyTest, NewDispatcherKnowsTheTimeLimitOfBusyWorkers) {
 
 // The first 20 units are long, and the features show that.
 TEST(SupplyTest, UnitOfAKilledWorkerWaitsBehindNoRetryThatFitsNowhere) {
-  JobShape shape = MakeShape({{.worker_count = 24, .allocation_seconds = 250, .hosts_per_allocation = 6}}, 20'000, {});
+  JobShape shape =
+      MakeShape({{.worker_count = 24, .allocation_seconds = 250, .hosts_per_allocation = 6}}, 20'000, {});
   for (uint64_t unit_id = 0; unit_id < shape.units.size(); ++unit_id) {
     shape.units[unit_id].seconds = unit_id < 20 ? 400 : unit_id % 2 == 0 ? 1.5 : 0.03;
     shape.features.push_back({static_cast<float>(shape.units[unit_id].seconds)});

@@ -5,10 +5,18 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
+#include <utility>
 
 #include "base/error.h"
 
 namespace metacomm {
+namespace {
+
+// Further posted callbacks wait for the next round, so that heartbeats are not missed.
+constexpr Duration kMaxPostedTime = 200ms;
+
+}  // namespace
 
 EventLoop::EventLoop()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -76,7 +84,16 @@ void EventLoop::RunPosted() {
     const std::lock_guard lock(posted_mutex_);
     callbacks.swap(posted_);
   }
-  for (const Callback& callback : callbacks) callback();
+  const TimePoint deadline = GetMonotonicTime() + kMaxPostedTime;
+  for (auto next = callbacks.begin(); next != callbacks.end(); ++next) {
+    if (next != callbacks.begin() && GetMonotonicTime() > deadline) {
+      const std::lock_guard lock(posted_mutex_);
+      posted_.insert(posted_.begin(), std::make_move_iterator(next),
+                     std::make_move_iterator(callbacks.end()));
+      return Wake();
+    }
+    std::exchange(*next, nullptr)();
+  }
 }
 
 void EventLoop::Wake() { eventfd_write(wake_event_.get(), 1); }

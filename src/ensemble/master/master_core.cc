@@ -11,6 +11,8 @@ namespace {
 
 // A new command is applied at once. This covers a full disk, and retries that have waited for a round.
 constexpr Duration kSteeringInterval = 200ms;
+// Each row of a table can have its own class. This many take the event loop about 50 ms.
+constexpr size_t kClassesPerCallback = 4096;
 
 }  // namespace
 
@@ -84,11 +86,17 @@ void MasterCore::HandleInputs(InputRequest request, std::vector<InputBlock> inpu
 }
 
 void MasterCore::OpenUnits(const AdditionRecord& addition) {
-  scheduler_.Post([this, addition,
-                   classes = ensemble_.list_classes
-                                 ? ensemble_.list_classes(addition.first_unit, addition.end_unit)
-                                 : UnitClasses()] {
-    for (const auto& [unit_class, units] : classes) node_->scheduler().SetUnitClass(units, unit_class);
+  UnitClasses classes =
+      ensemble_.list_classes ? ensemble_.list_classes(addition.first_unit, addition.end_unit) : UnitClasses();
+  while (!classes.empty()) {
+    UnitClasses part;
+    while (!classes.empty() && part.size() < kClassesPerCallback)
+      part.insert(part.end(), classes.extract(classes.begin()));
+    scheduler_.Post([this, part = std::move(part)] {
+      for (const auto& [unit_class, units] : part) node_->scheduler().SetUnitClass(units, unit_class);
+    });
+  }
+  scheduler_.Post([this, addition] {
     guard_->RecordAddition(addition);
     is_round_open_ = true;
     OpenUnitsBelow(addition.end_unit);

@@ -96,7 +96,8 @@ void InputStore::Erase(const RangeSet& units) {
 void InputStore::Prune(const RangeSet& live_units) {
   const RangeSet dead_units = units_.Subtract(live_units);
   for (const auto& [begin, end] : dead_units.ranges()) {
-    for (auto block = blocks_.lower_bound(begin); block != blocks_.end() && block->second.GetEndUnit() <= end;)
+    for (auto block = blocks_.lower_bound(begin);
+         block != blocks_.end() && block->second.GetEndUnit() <= end;)
       block = EraseResident(block);
   }
   EraseSpooled(dead_units);

@@ -84,7 +84,8 @@ struct WorkerAttach {
   HostDescription host;
   std::optional<ResourceNeeds> needs;  // Of `units`, or of the unit of another host that it serves.
   std::optional<HostTime> host_time;
-  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation, host, needs, host_time)
+  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation, host, needs,
+                  host_time)
 };
 
 struct CheckpointReport {
@@ -328,11 +329,13 @@ struct SiteReport {
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   std::vector<FenceRequest> fence_requests;
   std::map<uint64_t, uint64_t> exceeded_memory_sizes;  // By unit, which is returned.
-  Duration confirmation_delay{};  // From the arrival of the latest bytes of load.received_size to this report.
+  Duration
+      confirmation_delay{};  // From the arrival of the latest bytes of load.received_size to this report.
   METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation,
                   failed_units, avoided_units, outlasting_units, refused_units, refusal_messages, attempts,
                   executed_count, execution_time, failure_time, executions, ended_executions, unit_times,
-                  quarantined_workers, links, overdue_time, fence_requests, exceeded_memory_sizes, confirmation_delay)
+                  quarantined_workers, links, overdue_time, fence_requests, exceeded_memory_sizes,
+                  confirmation_delay)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.

@@ -24,10 +24,10 @@ class TransferModel {
   explicit TransferModel(const SchedulerTimings& timings) : timings_(&timings) {}
 
   // `delivered_size` bytes were confirmed since the previous call, and `pending_size` are now unconfirmed.
-  // `is_prompt` is whether the latest of them are known not to have waited in a queue, so that a long interval
-  // between two confirmations shows only that little was sent.
-  void RecordProgress(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time,
-                      TimePoint now, bool is_prompt = false);
+  // `is_prompt` is whether the latest of them are known not to have waited in a queue, so that a long
+  // interval between two confirmations shows only that little was sent.
+  void RecordProgress(uint64_t pending_size, uint64_t delivered_size, Duration round_trip_time, TimePoint now,
+                      bool is_prompt = false);
   // The peer was silent for `duration`, which says nothing about the capacity.
   void DiscountOutage(Duration duration, TimePoint now);
 

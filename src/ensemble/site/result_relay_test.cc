@@ -51,7 +51,9 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
   std::vector<LinkReport> GetLinkReports() override { return {}; }
   void RunStorageTask(StorageTask /*task*/) override {}
   void WriteState(const PersistentGatewayState& /*state*/) override {}
-  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override { spooled_count_ += batches.size(); }
+  void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override {
+    spooled_count_ += batches.size();
+  }
   void ReleaseSpool(const RangeSet& /*batch_ids*/) override {}
 
   std::vector<SharedBytes> batches_;

@@ -126,7 +126,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   TimePoint first_session_time_;
   TimePoint worker_presence_time_, usable_worker_time_;
   TimePoint master_message_time_;  // Of the latest one, in any session.
-  TimePoint resume_time_;  // No unit starts before it.
+  TimePoint resume_time_;          // No unit starts before it.
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;
   TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.

@@ -98,7 +98,8 @@ std::optional<uint64_t> UnitSelector::FindFittingUnit(const Worker& worker, Unit
   const double max_seconds = GetAdmittedSeconds(worker, now);
   TooLongUnits& too_long = too_long_units_[state];
   std::optional<RangeSet> other_units;
-  if (!too_long.units.empty() && max_seconds < too_long.min_seconds) other_units = units.Subtract(too_long.units);
+  if (!too_long.units.empty() && max_seconds < too_long.min_seconds)
+    other_units = units.Subtract(too_long.units);
   for (const auto& [begin, end] : (other_units ? *other_units : units).ranges()) {
     for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
       double seconds = PredictSeconds(unit_id);

@@ -10,7 +10,8 @@ constexpr double kClassAdvanceShare = 0.8;
 constexpr uint64_t kAdvanceStepCount = 16;
 // Of each priority and rank, this many classes with the oldest units reach a site whose lease is full.
 constexpr size_t kPromptGroupCount = 64;
-// A plan considers this many classes and one for each worker. The others follow as those end.
+// A plan considers this many classes and one for each worker, and then those that fit where these leave
+// resources free. The others follow as they end.
 constexpr size_t kMinPlannedGroupCount = 1024;
 
 // Due units share a group if their paths are in the same run of this many duration classes.
@@ -64,6 +65,7 @@ struct ClassPlanner::SiteBacklog {
   RangeSet unstarted_units;
   ResourceAmounts capacity;
   HostCounts hosts, free_hosts;
+  uint64_t idle_count = 0;  // Of its workers.
   // For how long those shares occupy all of the site's cores, memory and GPUs, and its path.
   double core_seconds = 0, memory_seconds = 0, gpu_seconds = 0, link_seconds = 0;
   // Likewise, for the cores and GPUs of all unstarted units that prefer this site or fit no other.
@@ -193,8 +195,28 @@ std::vector<ClassPlanner::Group> ClassPlanner::ListGroups(const RangeSet& unleas
     if (!units.empty()) groups.push_back({&unit_class, std::move(units)});
   };
   add_group(default_class, unstarted_units.Subtract(registry_.open_classes().units()));
-  for (const auto& [unit_class, units] : registry_.open_classes().classes()) {
-    if (groups.size() >= max_count) break;
+  // By site: the idle workers for which no listed class has a unit that fits.
+  std::vector<uint64_t> idle_counts;
+  idle_counts.reserve(backlogs.size());
+  for (const SiteBacklog& backlog : backlogs)
+    idle_counts.push_back(backlog.free_hosts.empty() ? 0 : backlog.idle_count);
+  const bool has_work =
+      !unstarted_units.empty() && std::ranges::any_of(backlogs, [](const SiteBacklog& backlog) {
+        return !backlog.hosts.empty() || !backlog.unstarted_units.empty();
+      });
+  const UnitClasses& classes = registry_.open_classes().classes();
+  for (const auto& [unit_class, units] : classes) {
+    if (!has_work || (groups.size() >= max_count && std::ranges::max(idle_counts) == 0)) break;
+    bool fits_free_resources = false;
+    for (size_t index = 0; index < backlogs.size() && classes.size() >= max_count; ++index) {
+      const ResourceAmounts amounts = unit_class.needs.GetAmounts(job_.sites[index].cores_per_worker);
+      if (idle_counts[index] == 0 || !unit_class.IsAllowedAt(index) ||
+          CountCoveringHosts(backlogs[index].free_hosts, amounts) < unit_class.needs.GetHostCount())
+        continue;
+      fits_free_resources = true;
+      idle_counts[index] = GetExcess(idle_counts[index], units.Intersect(unstarted_units).size());
+    }
+    if (groups.size() >= max_count && !fits_free_resources) continue;
     // A class that waits for a site's hosts must not crowd out the others.
     const bool is_plannable = std::ranges::any_of(backlogs, [&](const SiteBacklog& backlog) {
       return (!backlog.hosts.empty() && !backlog.site->unfit_units.Contains(units.front())) ||
@@ -377,17 +399,20 @@ void ClassPlanner::PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, d
   for (Offer& offer : offers) {
     SiteBacklog& backlog = *offer.backlog;
     if (offer.share == 0) continue;
-    const uint64_t idle_share = std::min(offer.share, offer.free_count);
+    const bool is_outranked = backlog.lacking_priority > unit_class.priority;
+    // A host may have more cores than workers.
+    const uint64_t idle_share = std::min(
+        {offer.share, offer.free_count, is_outranked ? backlog.idle_count / host_count : UINT64_MAX});
     const auto response_count = static_cast<uint64_t>(offer.response_seconds / offer.period_seconds);
     uint64_t required_count = std::min(offer.share, offer.free_count + offer.slot_count + response_count);
-    if (backlog.lacking_priority > unit_class.priority) {
+    if (is_outranked) {
       required_count = idle_share;
     } else if (!is_oldest) {
       required_count =
           std::min(required_count, offer.CountStartedWithin(offer.response_seconds + offer.unit_seconds));
     }
-    const auto advance_count =
-        static_cast<uint64_t>((has_one_site ? 1 : kClassAdvanceShare) * static_cast<double>(offer.share));
+    const double advance_share = is_outranked ? 0 : has_one_site ? 1 : kClassAdvanceShare;
+    const auto advance_count = static_cast<uint64_t>(advance_share * static_cast<double>(offer.share));
     const uint64_t target_count =
         std::max(required_count, std::min(advance_count, offer.CountStartedWithin(autonomy_seconds)));
     const uint64_t missing_count = GetExcess(required_count, offer.held_count);
@@ -417,12 +442,13 @@ void ClassPlanner::PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, d
         backlog.lacking_priority = backlog.lacking_priority.value_or(unit_class.priority);
         backlog.plan.lacks_urgent_units = backlog.plan.lacks_urgent_units || unit_class.priority > 0;
       }
-    } else if (offer.held_count < idle_share && available_count > 0) {
+    } else if (available_count > 0) {
       backlog.lacking_priority = backlog.lacking_priority.value_or(0);
     }
 
     const uint64_t started_count =
         TakeFreeResources(backlog.free_hosts, offer.amounts, host_count, idle_share);
+    backlog.idle_count = GetExcess(backlog.idle_count, started_count * host_count);
     // What starts at once delays the next class half as much as a queue of it would.
     const double queued_count = static_cast<double>(offer.share) - static_cast<double>(started_count) / 2;
     const auto get_seconds = [&](uint64_t ResourceAmounts::* member) {
@@ -482,6 +508,7 @@ std::vector<ClassPlanner::SitePlan> ClassPlanner::PlanLeases(const RangeSet& unl
     backlog.unstarted_units = site.leases.units().Subtract(site.leases[LeaseState::kStarted]);
     backlog.hosts = site.load.resources.hosts;
     backlog.free_hosts = site.load.resources.free_hosts;
+    backlog.idle_count = site.load.idle_count;
     // Its workers know no resources, or each has more threads than its host has cores.
     if (site.load.usable_count > 0 && CountCoveringHosts(backlog.hosts, {cores_per_worker}) == 0) {
       backlog.hosts[{cores_per_worker}] = site.load.usable_count;

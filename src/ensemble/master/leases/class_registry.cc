@@ -6,6 +6,11 @@ namespace metacomm {
 namespace {
 
 constexpr size_t kMaxWaitingGroupCount = 16;
+constexpr size_t kMinListedClassCount = 1024;
+
+const HostCounts& GetLatestHosts(const SiteRecord& site) {
+  return site.load.resources.hosts.empty() ? site.known_hosts : site.load.resources.hosts;
+}
 
 // The known hosts of the site, with the memory and GPUs that its next allocations can have.
 HostCounts ListRequestableHosts(const SiteRecord& site) {
@@ -111,10 +116,17 @@ void ClassRegistry::UpdateClasses(const RangeSet& units) {
     } else {
       open_classes_.SetClass(class_units, unit_class);
       is_used_ = true;
+      max_host_count_ = std::max(max_host_count_, unit_class.needs.GetHostCount());
     }
   }
   if (!is_used_) return;
+  changed_units_.Insert(units);
   for (SiteRecord& site : sites_) site.reclassified_units.Insert(units.Intersect(site.leases.units()));
+}
+
+void ClassRegistry::CloseUnits(const RangeSet& units) {
+  open_classes_.Erase(units);
+  for (SiteRecord& site : sites_) site.unfit_units.Erase(units);
 }
 
 void ClassRegistry::RecordHosts(SiteIndex index, TimePoint now) {
@@ -130,17 +142,23 @@ void ClassRegistry::RecordHosts(SiteIndex index, TimePoint now) {
 }
 
 bool ClassRegistry::FitsSite(const UnitClass& unit_class, SiteIndex index) const {
-  const SiteRecord& site = sites_[index];
-  const HostCounts& hosts = site.load.resources.hosts.empty() ? site.known_hosts : site.load.resources.hosts;
+  const HostCounts& hosts = GetLatestHosts(sites_[index]);
   return unit_class.IsAllowedAt(index) &&
          (unit_class.needs == ResourceNeeds() ||
           HasHostsFor(hosts, GetAmounts(unit_class, index), unit_class.needs));
 }
 
 void ClassRegistry::UpdateUnfitUnits() {
+  const RangeSet changed_units = std::exchange(changed_units_, {});
+  const bool have_most_changed = changed_units.size() >= open_classes_.classes().size();
+  const UnitClasses changed_classes =
+      have_most_changed ? UnitClasses() : open_classes_.SplitUnits(changed_units);
   for (size_t index = 0; index < sites_.size(); ++index) {
-    sites_[index].unfit_units = {};
-    for (const auto& [unit_class, units] : open_classes_.classes()) {
+    HostCounts hosts = GetLatestHosts(sites_[index]);
+    for (auto& [size, count] : hosts) count = std::min(count, max_host_count_);
+    const bool visits_all = std::exchange(fitted_hosts_[index], hosts) != hosts || have_most_changed;
+    sites_[index].unfit_units = visits_all ? RangeSet() : sites_[index].unfit_units.Subtract(changed_units);
+    for (const auto& [unit_class, units] : visits_all ? open_classes_.classes() : changed_classes) {
       if (!FitsSite(unit_class, index)) sites_[index].unfit_units.Insert(units);
     }
   }
@@ -164,6 +182,8 @@ bool ClassRegistry::MayGetHostsFor(const UnitClass& unit_class, size_t index, Ti
 
 std::vector<UnitFailure> ClassRegistry::ListOversizedUnits(const RangeSet& units, TimePoint now) const {
   std::vector<UnitFailure> failures;
+  if (std::ranges::all_of(sites_, [](const SiteRecord& site) { return site.known_hosts.empty(); }))
+    return failures;
   RangeSet unfit_units = units.Intersect(open_classes_.units());
   for (size_t index = 0; index < sites_.size(); ++index) {
     if (MayRunAt({}, index)) unfit_units = unfit_units.Intersect(sites_[index].unfit_units);
@@ -215,13 +235,37 @@ uint64_t ClassRegistry::SelectLargerMemory(uint64_t unit_id, uint64_t memory_siz
   return are_hosts_known ? 0 : memory_size + (1 << 20);
 }
 
+// Returns the classes of `units` that allow the site. The one after `max_count` also gets the remaining units
+// that fit.
+UnitClasses ClassRegistry::ListFirstClasses(const RangeSet& units, size_t max_count, SiteIndex index) const {
+  UnitClasses classes;
+  if (units.empty()) return classes;
+  RangeSet passed_units = units.Subtract(open_classes_.units());
+  if (!passed_units.empty()) classes[{}] = passed_units;
+  const bool may_be_cut = open_classes_.classes().size() >= max_count;
+  for (const auto& [unit_class, open_units] : open_classes_.classes()) {
+    if (!unit_class.IsAllowedAt(index)) continue;
+    RangeSet class_units = open_units.Intersect(units);
+    if (class_units.empty()) continue;
+    if (classes.size() == max_count) {
+      classes[unit_class] = units.Subtract(passed_units).Subtract(sites_[index].unfit_units);
+      classes[unit_class].Insert(class_units);
+      break;
+    }
+    if (may_be_cut) passed_units.Insert(class_units);
+    classes[unit_class] = std::move(class_units);
+  }
+  return classes;
+}
+
 std::vector<WaitingUnits> ClassRegistry::ListWaitingUnits(SiteIndex index, const RangeSet& units) const {
   const SiteRecord& site = sites_[index];
   const SiteResources& resources = site.load.resources;
   std::vector<WaitingUnits> groups;
   std::optional<int32_t> highest_priority;
-  for (const auto& [unit_class, class_units] : open_classes_.SplitUnits(units)) {
-    if (!unit_class.IsAllowedAt(index)) continue;
+  const UnitClasses classes = ListFirstClasses(
+      units, kMinListedClassCount + std::max(job_.sites[index].worker_count, site.max_worker_count), index);
+  for (const auto& [unit_class, class_units] : classes) {
     const ResourceAmounts amounts = GetAmounts(unit_class, index);
     const uint32_t host_count = unit_class.needs.GetHostCount();
     const auto group = std::ranges::find_if(groups, [&](const WaitingUnits& other) {

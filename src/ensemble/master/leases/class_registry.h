@@ -28,7 +28,7 @@ class ClassRegistry {
   // The unit's memory is at least this, whatever it declares.
   void RaiseMemory(uint64_t unit_id, uint64_t memory_size);
   // They have an outcome.
-  void CloseUnits(const RangeSet& units) { open_classes_.Erase(units); }
+  void CloseUnits(const RangeSet& units);
   // They have none any longer.
   void ReopenUnits(const RangeSet& units) { UpdateClasses(units); }
 
@@ -42,7 +42,7 @@ class ClassRegistry {
 
   // Call it after each report of the site.
   void RecordHosts(SiteIndex index, TimePoint now);
-  // Call it before each plan.
+  // Call it before each plan. It visits all classes only if the sizes of a site's hosts have changed.
   void UpdateUnfitUnits();
   // By its current hosts, or those that it has had if it has none.
   bool FitsSite(const UnitClass& unit_class, SiteIndex index) const;
@@ -51,11 +51,12 @@ class ClassRegistry {
   // Returns the memory with which to repeat a unit that has exceeded `memory_size`, or 0 if no host has more.
   uint64_t SelectLargerMemory(uint64_t unit_id, uint64_t memory_size, TimePoint now) const;
   // `units` have not started anywhere. The most urgent come first, and rare needs are merged into larger
-  // ones.
+  // ones. Beyond a thousand classes and one for each worker, the units count as those of the next one.
   std::vector<WaitingUnits> ListWaitingUnits(SiteIndex index, const RangeSet& units) const;
 
  private:
   void UpdateClasses(const RangeSet& units);
+  UnitClasses ListFirstClasses(const RangeSet& units, size_t max_count, SiteIndex index) const;
   ResourceAmounts GetAmounts(const UnitClass& unit_class, size_t index) const {
     return unit_class.needs.GetAmounts(job_.sites[index].cores_per_worker);
   }
@@ -74,6 +75,10 @@ class ClassRegistry {
   std::map<int32_t, RangeSet> priorities_;
   std::map<uint64_t, uint64_t> learned_memory_sizes_;
   bool is_used_ = false;
+  // As of the latest UpdateUnfitUnits: each site's hosts, in counts up to max_host_count_.
+  std::map<size_t, HostCounts> fitted_hosts_;
+  RangeSet changed_units_;       // Since then.
+  uint32_t max_host_count_ = 1;  // That any class has needed.
 };
 
 // Returns the number of `hosts` that have `amounts`.

@@ -116,16 +116,16 @@ struct LeasePlanner::Candidate {
     return count;
   }
 
-  // Returns those of `unleased_units` that precede the site's whole queue, as retried and returned ones do. They
-  // wait for no step.
+  // Returns those of `unleased_units` that precede a unit which the site will start before another lease can
+  // arrive, as retried and returned ones do. They wait for no step.
   RangeSet SelectOvertakenUnits(const RangeSet& unleased_units) const {
-    uint64_t end = UINT64_MAX;
-    for (const LeaseState state : {LeaseState::kInTransit, LeaseState::kQueued}) {
-      const RangeSet& units = site->leases[state];
-      if (!units.empty()) end = std::min(end, units.front());
-    }
-    if (end == UINT64_MAX) return {};
-    return unleased_units.Intersect({0, end}).Subtract(excluded_units).TakeFirst(std::min({needed_count, share, lease_limit}));
+    RangeSet next_units = RangeSet(site->leases[LeaseState::kQueued]).TakeFirst(needed_count);
+    next_units.Insert(site->leases[LeaseState::kInTransit]);
+    next_units = next_units.TakeFirst(needed_count);
+    if (next_units.empty()) return {};
+    return unleased_units.Intersect({0, next_units.back()})
+        .Subtract(excluded_units)
+        .TakeFirst(std::min({needed_count, share, lease_limit}));
   }
 
   // Returns the queued units that another site would save sooner, even after a recall's round trip.
@@ -248,7 +248,8 @@ uint64_t LeasePlanner::CountUnitsPerLease() const {
 }
 
 Duration LeasePlanner::GetPromptTransferTime(const SiteRecord& site) const {
-  return site.load.round_trip_time + FromSeconds(GetWindowScale(site) * ToSeconds(timings_.jitter_allowance) / 2);
+  return site.load.round_trip_time +
+         FromSeconds(GetWindowScale(site) * ToSeconds(timings_.jitter_allowance) / 2);
 }
 
 // Bounds a plan's leases by the path's window, the site's storage, and the time that other sites wait for
@@ -264,9 +265,10 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
   const double interval_size = std::max(2 * window_size * ToSeconds(plan_interval_) / ToSeconds(latency),
                                         site.load.usable_count * kUnitOverheadSize);
   const double max_size =
-      kMaxLeaseSize *
-      static_cast<double>(std::clamp<int64_t>(plan_interval_ / timings_.queue_delay, 1, kMaxInputRequestCount));
-  const double plan_size = std::min(std::clamp(interval_size, window_size / kStepCount, window_size / 2), max_size);
+      kMaxLeaseSize * static_cast<double>(std::clamp<int64_t>(plan_interval_ / timings_.queue_delay, 1,
+                                                              kMaxInputRequestCount));
+  const double plan_size =
+      std::min(std::clamp(interval_size, window_size / kStepCount, window_size / 2), max_size);
   const double request_size = std::min(plan_size, kMaxLeaseSize);
   // Inputs that exceed the window fill the path only if a second one is on its way.
   const bool has_room =
@@ -525,10 +527,12 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     if (available_units.empty()) available_units = SelectDueUnits(candidate, unleased_units);
     auto [count, is_short] = available_units.empty() ? candidate.CountMissing(autonomy, is_only_site)
                                                      : std::pair(candidate.share, false);
-    // The site would start its units of a lower priority whenever the next lease is late.
-    if (is_only_site && has_lower_priority_) {
+    // A site gets units of a lower priority only once these are all leased, since it would start them
+    // whenever a lease is late.
+    if (has_lower_priority_) {
       const uint64_t target_count = std::min(candidate.share, candidate.forecast.CountNeededFor(autonomy));
-      if (candidate.unstarted_count < target_count - target_count / kStepCount)
+      const uint64_t step_count = target_count < candidate.share ? target_count / kStepCount : 0;
+      if (candidate.unstarted_count < target_count - step_count)
         count = std::max(count, target_count - candidate.unstarted_count);
     }
     if (count == 0) {
@@ -584,8 +588,8 @@ void LeasePlanner::PlanCopiesOfUnreachableSites(Candidate& candidate, const Rang
     if (other.contact == SiteContact::kConnected) units.Erase(other.leases.units());
   }
   // They last until the next lease, or the worker would start the stopped copy again.
-  const double wave_count = ToSeconds(timings_.GetResponseTime(site.load.round_trip_time)) /
-                            candidate.forecast.costs().seconds;
+  const double wave_count =
+      ToSeconds(timings_.GetResponseTime(site.load.round_trip_time)) / candidate.forecast.costs().seconds;
   const auto count = static_cast<uint64_t>(site.load.usable_count * (2 + wave_count));
   units = units.Subtract(ineligible_units)
               .Subtract(candidate.excluded_units)

@@ -396,7 +396,8 @@ void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& 
   }
 }
 
-void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size, TimePoint now) {
+void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size,
+                                  TimePoint now) {
   site.transfers.push_back({std::move(units), site.sent_size += size, now});
   environment_.SendToSite(site.gateway_index, site.session.value(), message);
 }
@@ -456,8 +457,9 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   if (!site.is_draining)
     directive.recalled_units.Erase(fences_.SelectContestedUnits(index, directive.recalled_units));
   const DurationDirective durations = planner_.DescribeDurations(index);
-  // A directive may overtake a lease with the earlier class.
-  RangeSet reclassified_units = site.reclassified_units.Subtract(site.leases[kInTransit]);
+  // A directive may overtake a lease with the earlier class. A unit's class is known once it is open.
+  RangeSet reclassified_units =
+      site.reclassified_units.Subtract(site.leases[kInTransit]).Intersect({0, round_.end_unit});
   site.reclassified_units.Erase(reclassified_units);
   reclassified_units = classes_.is_used() ? reclassified_units.Intersect(site.leases.units()) : RangeSet();
   StoreLimits store_limits;
@@ -609,9 +611,8 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
     health_check_units.push_back(std::move(plan.leased_units));
   }
   const UnitClassIndex& classes = classes_.open_classes();
-  planner_.SetClassifiedUnits(classes.units(), std::ranges::any_of(classes.classes(), [](const auto& entry) {
-                                return entry.first.priority < 0;
-                              }));
+  planner_.SetClassifiedUnits(classes.units(),
+                              !classes.empty() && classes.classes().rbegin()->first.priority < 0);
   std::vector<LeasePlanner::SitePlan> plans =
       planner_.PlanLeases(leasable_units, excluded_units,
                           is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
