@@ -134,6 +134,11 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     tick_timer_.Start(interval, [this] { Tick(); });
   }
 
+  void FlushNode(TimePoint now) {
+    if (!store_) return node_.Flush(now);
+    store_->ShareLinks([&] { node_.Flush(now); });
+  }
+
   // While nothing happens, the ticks become rarer.
   void Tick() {
     const bool is_active = std::exchange(has_had_event_, false) || streams_.IsEncoding();
@@ -142,7 +147,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     const TimePoint now = clock_.GetTime();
     if (pause > 0s) node_.HandlePause(pause, now);
     node_.Tick(now);
-    node_.Flush(now);
+    FlushNode(now);
     if (store_) store_->server().Tick();
     streams_.AdjustEncoders(now);
     rank_server_.SetRunState({node_.has_master(), node_.is_finished(), node_.is_aborted()});
@@ -164,7 +169,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
       scheduler_.Defer([this] {
         is_flush_scheduled_ = false;
         StoreCommitPoint();
-        node_.Flush(GetRunningTime());
+        FlushNode(GetRunningTime());
       });
     }
     return GetRunningTime();
@@ -175,6 +180,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
       EncodedMessage encoded = EncodeMessage(message);
       return rank_server_.Send(*client, FrameType::kEnsemble, encoded.header, std::move(encoded.tail));
     }
+    if (store_ && traffic_class == TrafficClass::kBulk) store_->RecordBulkMessage(std::get<GatewayId>(peer));
     streams_.Send(std::get<GatewayId>(peer), traffic_class, message);
   }
 

@@ -7,7 +7,7 @@ namespace metacomm {
 
 StoreService::StoreService(EventScheduler& scheduler, const ProcessContext& context,
                            GatewayEnvironment& gateway)
-    : scheduler_(scheduler), gateway_(gateway), server_(context, GetStoreDirectory(context), *this) {}
+    : scheduler_(scheduler), gateway_(gateway), site_(context.site), server_(context, GetStoreDirectory(context), *this) {}
 
 bool StoreService::HandleMessage(const Peer& peer, const Message& message) {
   const auto* packet = std::get_if<StorePacket>(&message);
@@ -16,8 +16,29 @@ bool StoreService::HandleMessage(const Peer& peer, const Message& message) {
 }
 
 void StoreService::SendStoreMessage(const StorePeer& peer, const StoreMessage& message) {
-  const StorePacket packet = EncodeStoreMessage(message);
-  gateway_.Send(peer, packet.tail.empty() ? TrafficClass::kControl : TrafficClass::kBulk, packet);
+  StorePacket packet = EncodeStoreMessage(message);
+  const auto* gateway = std::get_if<GatewayId>(&peer);
+  if (packet.tail.empty() || gateway == nullptr || gateway->site == site_)
+    return gateway_.Send(peer, packet.tail.empty() ? TrafficClass::kControl : TrafficClass::kBulk, packet);
+  ChunkQueue& queue = chunk_queues_[*gateway];
+  queue.packets.push_back(std::move(packet));
+  if (queue.packets.size() == 1) SendChunks(*gateway, queue);
+}
+
+void StoreService::SendChunks(GatewayId gateway, ChunkQueue& queue) {
+  while (!queue.packets.empty() && gateway_.CanSendBulk(gateway)) {
+    gateway_.Send(gateway, TrafficClass::kBulk, std::move(queue.packets.front()));
+    queue.packets.pop_front();
+    queue.is_first = false;
+  }
+}
+
+void StoreService::ShareLinks(const std::function<void()>& flush_others) {
+  for (auto& [gateway, queue] : chunk_queues_) {
+    if (queue.is_first) SendChunks(gateway, queue);
+  }
+  flush_others();
+  for (auto& [gateway, queue] : chunk_queues_) SendChunks(gateway, queue);
 }
 
 void StoreService::RunDiskTask(DiskTask task) {
