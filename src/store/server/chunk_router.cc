@@ -45,12 +45,12 @@ void ChunkRouter::StartReads() {
     const size_t max_size = gateway ? kGatewayReadSize : kSiteReadSize;
     for (; !queue.keys.empty() && queue.budget.GetUsedSize() < max_size; queue.keys.pop_front()) {
       const auto search = searches_.find(queue.keys.front());
-      if (search != searches_.end() && search->second.is_queued) StartRead(search->first, queue.budget);
+      if (search != searches_.end() && search->second.is_queued) StartRead(search->first, queue);
     }
   }
 }
 
-void ChunkRouter::StartRead(const Key& key, ReadBudget& budget) {
+void ChunkRouter::StartRead(const Key& key, ReadQueue& queue) {
   Search& search = searches_.at(key);
   const ChunkRequest& request = search.request;
   search.is_queued = false;
@@ -60,12 +60,12 @@ void ChunkRouter::StartRead(const Key& key, ReadBudget& budget) {
       [chunk, request](const BlobDirectory& directory) {
         *chunk = directory.ReadChunk(request.reference.id, request.index);
       },
-      [this, chunk, key, read_id = search.read_id,
-       reservation = budget.Reserve(request.reference.id.GetChunkSize(request.index))](
+      [this, chunk, key, &queue, read_id = search.read_id,
+       reservation = queue.budget.Reserve(request.reference.id.GetChunkSize(request.index))](
           const std::optional<Error>& failure) {
         if (!searches_.contains(key) || searches_.at(key).read_id != read_id) return;
         if (const std::optional<BlobChunk>& found = *chunk) {
-          Finish(key, ChunkReply::kFound,
+          AnswerQueue(key, queue,
                  {found->checksum, ReadBudget::Reservation::Attach(reservation, found->contents)});
         } else {
           if (failure) store_.SetReadError(true);
@@ -73,6 +73,19 @@ void ChunkRouter::StartRead(const Key& key, ReadBudget& budget) {
         }
         StartReads();
       });
+}
+
+// The chunk counts in one budget, which the waiters of another queue must not keep.
+void ChunkRouter::AnswerQueue(const Key& key, const ReadQueue& queue, const BlobChunk& chunk) {
+  Search& search = searches_.at(key);
+  const ChunkRequest& request = search.request;
+  std::erase_if(search.waiters, [&](const StorePeer& waiter) {
+    if (&GetReadQueue(waiter) != &queue) return false;
+    environment_.SendStoreMessage(waiter, ChunkReply{request.reference.id, request.index, request.scope,
+                                                     ChunkReply::kFound, chunk.checksum, chunk.contents});
+    return true;
+  });
+  ReadDisk(key);
 }
 
 void ChunkRouter::HandleDiskMiss(const Key& key, bool has_failed) {

@@ -46,11 +46,12 @@ class ChunkRouter {
     std::deque<Key> keys;  // Those whose search is no longer queued are skipped.
   };
 
-  // Begins the search anew.
+  // Begins the search anew, or ends it if it has no waiter.
   void ReadDisk(const Key& key);
   ReadQueue& GetReadQueue(const StorePeer& peer);
   void StartReads();
-  void StartRead(const Key& key, ReadBudget& budget);
+  void StartRead(const Key& key, ReadQueue& queue);
+  void AnswerQueue(const Key& key, const ReadQueue& queue, const BlobChunk& chunk);
   void HandleDiskMiss(const Key& key, bool has_failed);
   void ListCandidates(Search& search);
   void AskNextCandidate(const Key& key);
