@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "store/blob_disk_size.h"
 #include "store/server/store_server.h"
 #include "store/store_client.h"
 #include "store/store_collector.h"
@@ -48,7 +49,7 @@ class StoreSimulation {
       SiteDescription& description = job_.sites.emplace_back();
       description.gateways.resize(kGatewayCount);
       // The first site always has room, so that every unit can end.
-      if (site > 0 && has_faults_ && Draw(2) == 0) description.store_size = 2 * kBlobChunkSize + 1000;
+      if (site > 0 && has_faults_ && Draw(2) == 0) description.store_size = 2 * kBlobChunkSize + 8 * 4096;
       const bool shares_disk = Draw(3) > 0;
       for (uint16_t index = 0; index < kGatewayCount; ++index) {
         if (index == 0 || !shares_disk) disks_.emplace_back(site, std::make_unique<StoreDisk>(random_()));
@@ -466,7 +467,7 @@ class StoreSimulation {
       const BlobDirectory directory(*disk, kStorePath);
       EXPECT_TRUE(directory.ListUnfinishedWrites().empty());
       for (const BlobFile& file : directory.ListBlobs()) {
-        sizes[site] += file.id.size;
+        sizes[site] += GetDiskSize(file.id);
         ASSERT_TRUE(IsLive(committed_, file.id))
             << "site " << site << " keeps garbage of unit " << file.id.unit_id;
         EXPECT_TRUE(file.is_copy || committed_.references.at(file.id.unit_id).site == site);

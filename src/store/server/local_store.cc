@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/blob_disk_size.h"
+
 namespace metacomm {
 namespace {
 
@@ -163,18 +165,18 @@ void LocalStore::RequestFinalListing() {
 void LocalStore::AddFile(const BlobFile& file) {
   if (!files_.insert(file).second) return;
   unreported_files_.insert(file);
-  usage_.used_size += file.id.size;
+  usage_.used_size += GetDiskSize(file.id);
   if (!file.is_copy) return;
   copies_.insert(file);
-  usage_.copy_size += file.id.size;
+  usage_.copy_size += GetDiskSize(file.id);
 }
 
 void LocalStore::RemoveFile(const BlobFile& file) {
   if (files_.erase(file) == 0) return;
   unreported_files_.erase(file);
-  usage_.used_size -= file.id.size;
+  usage_.used_size -= GetDiskSize(file.id);
   if (copies_.erase(file) > 0) {
-    usage_.copy_size -= file.id.size;
+    usage_.copy_size -= GetDiskSize(file.id);
   } else {
     ReviseRefusal();
   }
@@ -215,7 +217,7 @@ bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
 void LocalStore::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) {
   usage_.fetched_size += chunk.contents.size();
   const BlobFile file{id, true};
-  if (!files_.contains(file) && !HasRoom(id.size)) return;
+  if (!files_.contains(file) && !HasRoom(GetDiskSize(id))) return;
   AddFile(file);
   if (is_listing_) copies_added_in_listing_.insert(file);
   RunTask([id, index, chunk](const BlobDirectory& directory) { directory.WriteCopyChunk(id, index, chunk); },

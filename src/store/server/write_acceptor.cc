@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/quantity.h"
+#include "store/blob_disk_size.h"
 
 namespace metacomm {
 namespace {
@@ -45,7 +46,7 @@ void WriteAcceptor::StartWrites() {
 void WriteAcceptor::StartWrite(uint64_t connection) {
   Write& write = writes_.at(connection);
   WriteRequest& request = write.request;
-  if (!store_.ReserveSpace(request.id.size, request.field_name)) {
+  if (!store_.ReserveSpace(GetDiskSize(request.id), request.field_name)) {
     const StoreUsage usage = store_.GetUsage();
     environment_.SendStoreMessage(connection,
                                   WriteReply{request.write_id, WriteReply::kFull, 0,
@@ -154,7 +155,7 @@ void WriteAcceptor::FinishSteps(const std::vector<Step>& steps, const std::optio
       committed_ids.push_back(upload.id);
       FinishUpload(upload, failure);
     } else if (failure || step.chunks.empty()) {
-      store_.ReleaseSpace(upload.id.size);
+      store_.ReleaseSpace(GetDiskSize(upload.id));
       FinishUpload(upload, failure);
     } else {
       if (upload.is_abandoned || !upload.chunks.empty()) ScheduleUpload(step.upload);
@@ -170,7 +171,7 @@ void WriteAcceptor::FinishSteps(const std::vector<Step>& steps, const std::optio
   store_.RunTask([](const BlobDirectory&) {},
                  [this, committed_ids = std::move(committed_ids)](const std::optional<Error>&) {
                    for (const BlobId& id : committed_ids) {
-                     store_.ReleaseSpace(id.size);
+                     store_.ReleaseSpace(GetDiskSize(id));
                      store_.AddFile({id});
                    }
                  });
@@ -183,7 +184,7 @@ void WriteAcceptor::FinishUpload(const Upload& upload, const std::optional<Error
   if (failure) {
     reply.status = failure->code() == ErrorCode::kDiskFull ? WriteReply::kFull : WriteReply::kFailed;
     reply.message = failure->what();
-    if (reply.status == WriteReply::kFull) store_.RecordRefusal(upload.id.size, upload.field_name);
+    if (reply.status == WriteReply::kFull) store_.RecordRefusal(GetDiskSize(upload.id), upload.field_name);
   } else {
     store_.RecordStoredField(upload.field_name);
   }
@@ -194,7 +195,7 @@ void WriteAcceptor::FinishUpload(const Upload& upload, const std::optional<Error
 void WriteAcceptor::HandleDirectWriteEnd(uint64_t connection, const DirectWriteEnd& end) {
   uint64_t reserved_size = 0;
   if (const auto write = writes_.find(connection); write != writes_.end()) {
-    if (std::exchange(write->second.is_direct, false)) reserved_size = write->second.request.id.size;
+    if (std::exchange(write->second.is_direct, false)) reserved_size = GetDiskSize(write->second.request.id);
     if (end.is_stored) store_.RecordStoredField(write->second.request.field_name);
     EndWrite(connection);
   }
@@ -214,7 +215,7 @@ void WriteAcceptor::EndWrite(uint64_t connection) {
   const auto entry = writes_.extract(connection);
   if (!entry) return;
   const Write& write = entry.mapped();
-  if (write.is_direct) store_.ReleaseSpace(write.request.id.size);
+  if (write.is_direct) store_.ReleaseSpace(GetDiskSize(write.request.id));
   if (!write.upload) return;
   write.upload->is_abandoned = true;
   write.upload->chunks.clear();

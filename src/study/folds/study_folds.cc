@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/text.h"
+#include "store/blob_disk_size.h"
 #include "study/folds/fold_runner.h"
 
 namespace metacomm {
@@ -110,7 +111,7 @@ Bytes BuildFoldInput(const StudyDefinition& study, const FoldPlan& plan, const J
 FoldOutcome DecodeFoldResult(const UpstreamResult& result) {
   if (const std::vector<StoredField> fields = ListStoredFields(*result.type, result.bytes); !fields.empty()) {
     FoldOutcome outcome{fields[0].reference.site};
-    for (const StoredField& field : fields) outcome.size += field.reference.id.size;
+    for (const StoredField& field : fields) outcome.size += GetDiskSize(field.reference.id);
     return outcome;
   }
   const ByteView contents = result.bytes.view().subspan(kArrayLengthSize);

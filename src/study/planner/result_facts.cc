@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
+#include "store/blob_disk_size.h"
 #include "store/stored_field.h"
 
 namespace metacomm {
@@ -58,7 +59,7 @@ ResultFacts ReadResultFacts(const StudyGraph& graph, MemberId member, const Type
       }
       const BlobId& blob = stored->reference.id;
       field_facts.digest = ComputeChecksum(Serialize(blob.digest), field_facts.digest);
-      field_facts.stored_size += blob.size;
+      field_facts.stored_size += GetDiskSize(blob);
       layout[blob.field_index] = index;
     }
   }
