@@ -311,13 +311,16 @@ class WorkerProcess : private WorkerEnvironment {
   void AcceptDescription(const EnsembleDescription& description) {
     const TypePtr result_type = ParseType(description.result_type);
     if (ensemble_.result_type && !HaveSameSignature(*result_type, *ensemble_.result_type)) {
+      record_.SetExitReason(ExitReason::kRejected);
       throw Error(ErrorCode::kInvalidArgument,
                   fmt::format("this worker's result type {} differs from the master's, {}",
                               DescribeType(*ensemble_.result_type), DescribeType(*result_type)));
     }
     if (const auto difference =
-            ensemble_.result_type ? CompareStorePolicies(*result_type, *ensemble_.result_type) : std::nullopt)
+            ensemble_.result_type ? CompareStorePolicies(*result_type, *ensemble_.result_type) : std::nullopt) {
+      record_.SetExitReason(ExitReason::kRejected);
       throw Error(ErrorCode::kInvalidArgument, "this worker differs from the master in the " + *difference);
+    }
     input_type_ = ParseType(description.input_type);
     shared_input_refusal_.reset();
     if (description.shared_input_type.empty() || !ensemble_.accept_shared_input) return;
