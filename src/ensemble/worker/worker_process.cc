@@ -316,8 +316,9 @@ class WorkerProcess : private WorkerEnvironment {
                   fmt::format("this worker's result type {} differs from the master's, {}",
                               DescribeType(*ensemble_.result_type), DescribeType(*result_type)));
     }
-    if (const auto difference =
-            ensemble_.result_type ? CompareStorePolicies(*result_type, *ensemble_.result_type) : std::nullopt) {
+    if (const auto difference = ensemble_.result_type
+                                    ? CompareStorePolicies(*result_type, *ensemble_.result_type)
+                                    : std::nullopt) {
       record_.SetExitReason(ExitReason::kRejected);
       throw Error(ErrorCode::kInvalidArgument, "this worker differs from the master in the " + *difference);
     }

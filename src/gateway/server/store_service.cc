@@ -7,7 +7,10 @@ namespace metacomm {
 
 StoreService::StoreService(EventScheduler& scheduler, const ProcessContext& context,
                            GatewayEnvironment& gateway)
-    : scheduler_(scheduler), gateway_(gateway), site_(context.site), server_(context, GetStoreDirectory(context), *this) {}
+    : scheduler_(scheduler),
+      gateway_(gateway),
+      site_(context.site),
+      server_(context, GetStoreDirectory(context), *this) {}
 
 bool StoreService::HandleMessage(const Peer& peer, const Message& message) {
   const auto* packet = std::get_if<StorePacket>(&message);

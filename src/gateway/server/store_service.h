@@ -21,8 +21,9 @@ class StoreService : private StoreEnvironment {
   // Returns false for a message that is not about the store.
   bool HandleMessage(const Peer& peer, const Message& message);
 
-  // Chunks and the gateway's other bulk messages to another site take turns at the link's room, so that neither
-  // waits for the other's backlog. `flush_others` sends those, and each is passed to RecordBulkMessage.
+  // Chunks and the gateway's other bulk messages to another site take turns at the link's room, so that
+  // neither waits for the other's backlog. `flush_others` sends those, and each is passed to
+  // RecordBulkMessage.
   void ShareLinks(const std::function<void()>& flush_others);
   void RecordBulkMessage(GatewayId gateway) { chunk_queues_[gateway].is_first = true; }
 

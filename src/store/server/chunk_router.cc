@@ -66,7 +66,7 @@ void ChunkRouter::StartRead(const Key& key, ReadQueue& queue) {
         if (!searches_.contains(key) || searches_.at(key).read_id != read_id) return;
         if (const std::optional<BlobChunk>& found = *chunk) {
           AnswerQueue(key, queue,
-                 {found->checksum, ReadBudget::Reservation::Attach(reservation, found->contents)});
+                      {found->checksum, ReadBudget::Reservation::Attach(reservation, found->contents)});
         } else {
           if (failure) store_.SetReadError(true);
           HandleDiskMiss(key, failure.has_value());

@@ -55,7 +55,8 @@ class StoreServerTest : public testing::Test, protected StoreEnvironment {
     for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
       const SharedBytes contents = Bytes(4000, static_cast<uint8_t>(unit_id));
       ids.push_back({unit_id, 0, 0, ComputeBlobDigest(contents), contents.size()});
-      StoreClient client([&](uint16_t, const StoreMessage& message) { server_->HandleMessage(unit_id, message); });
+      StoreClient client(
+          [&](uint16_t, const StoreMessage& message) { server_->HandleMessage(unit_id, message); });
       client.HandleConnected(0);
       client.StartWrite(ids.back(), "depth", contents, 0, {});
     }
