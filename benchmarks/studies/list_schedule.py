@@ -26,6 +26,21 @@ def sort_by_path_length(members: list[Member], get_length: Callable[[Member], fl
     return sorted(members, key=lambda member: -lengths[member])
 
 
+def sort_by_first_gpu_member(members: list[Member]) -> list[Member]:
+    """Puts each member with a GPU, after those that it needs, before the others. Otherwise the GPUs wait."""
+    sorted_members: dict[Member, None] = {}
+
+    def add_member(member: Member) -> None:
+        if member not in sorted_members:
+            for dependency in member.dependencies:
+                add_member(dependency)
+            sorted_members[member] = None
+
+    for member in sorted(members, key=lambda member: -member.gpu_count):
+        add_member(member)
+    return list(sorted_members)
+
+
 def find_gap(fits: numpy.ndarray, slot_count: int, node_count: int) -> tuple[int, numpy.ndarray] | None:
     """Returns the first slot from which `node_count` hosts fit for `slot_count` slots, and those hosts."""
     totals = numpy.pad(fits.cumsum(axis=1, dtype=numpy.int32), ((0, 0), (1, 0)))
@@ -70,11 +85,13 @@ def schedule_members(
 def compute_makespan(
     members: list[Member], testbed: Testbed, transfer_seconds: dict[str, float] | None = None
 ) -> float:
-    """Returns the better of two schedules, with paths in seconds and in core seconds."""
+    """Returns the best of the schedules with paths in seconds, in core seconds, and with the GPUs first."""
     orders = [
         sort_by_path_length(members, lambda member: member.seconds),
         sort_by_path_length(members, lambda member: member.seconds * member.total_core_count),
     ]
+    if any(member.gpu_count for member in members):
+        orders.append(sort_by_first_gpu_member(orders[-1]))
     core_seconds = sum(member.seconds * member.total_core_count for member in members)
     horizon_seconds = 60 + core_seconds / (HOST_COUNT * CORE_COUNT)
     return min(schedule_members(order, testbed, horizon_seconds, transfer_seconds or {}) for order in orders)

@@ -283,7 +283,10 @@ TEST(StudyPlacementTest, ReaderLeavesAFullSiteOrTheStudyStops) {
 // A site can always send its partials, but only a fold releases the fields, and it must first write a
 // partial.
 TEST(StudyPlacementTest, StoreOfFourPartialsAlwaysHasRoomForAFold) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  // In these, a site with an outdated limit starts the queues of two stages.
+  std::vector<uint64_t> seeds{110, 200, 300, 320, 440, 530, 550, 650};
+  for (uint64_t seed = 0; seed < 60; ++seed) seeds.push_back(seed);
+  for (const uint64_t seed : seeds) {
     std::vector<std::pair<double, double>> seconds = DrawStageSeconds(seed, 150);
     for (auto& [first, second] : seconds) first *= seed % 2 == 0 ? 0.01 : 1;
     TwoStageStudy study =
@@ -300,6 +303,47 @@ TEST(StudyPlacementTest, StoreOfFourPartialsAlwaysHasRoomForAFold) {
     EXPECT_TRUE(model.RunUntil(3000)) << seed;
     EXPECT_LE(model.peak_field_size() + study.shape.partial_size, study.shape.store_size) << seed;
   }
+}
+
+// One row of each group has a high priority, and those rows alone would fill the stores.
+TEST(StudyPlacementTest, UrgentRowsDoNotFillTheStoresWithIncompleteGroups) {
+  std::vector<std::pair<double, double>> cells = DrawStageSeconds(5, 2000);
+  for (size_t index = 0; index < cells.size(); ++index)
+    cells[index].second = index % kStudyGroupSize == 3 ? 1 : 0;
+  TwoStageStudy study = MakeTwoStageStudy(cells, true, MakeStudySites({1}));
+  study.definition.stages[0].job.definition.column_names = {"first", "second", "group"};
+  study.definition.stages[0].job.resources = {{"priority", "{second}"}};
+  study.shape.store_size = 150 * kStudyGridSize;
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.15 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
+  EXPECT_EQ(model.planner().unit_count(), study.shape.members.size());
+}
+
+// The first stage has the higher priority and small fields, and the second has large ones.
+TEST(StudyPlacementTest, ChainsThatDoNotFitInAdvanceStartAsTheWorkersNeedThem) {
+  TwoStageStudy study = MakeTwoStageStudy({1000, {0.5, 2}}, false, MakeStudySites({1}));
+  study.definition.stages[0].job.resources = {{"priority", "1"}};
+  study.definition.stages[1].fields = study.definition.stages[0].fields;
+  for (auto& [id, member] : study.shape.members)
+    member.field_size = id.stage_index == 0 ? kStudyGridSize / 16 : kStudyGridSize;
+  study.shape.store_size = 64 * kStudyGridSize;
+  StudyModel model(study.definition, study.shape);
+  ASSERT_FALSE(model.RunUntil(2 * study.ComputeWorkSeconds() / 3));
+  EXPECT_LT(model.planner().members().CountMembers(1, MemberState::kReady), 80);
+  EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
+}
+
+// The first stage fills the store before a slow planner learns that its last rows are large.
+TEST(StudyPlacementTest, LateRowsGiveWayWhenTheirFieldsHaveFilledTheStore) {
+  TwoStageStudy study = MakeTwoStageStudy({260, {0.2, 0.05}}, false, {{.worker_count = 8}});
+  study.definition.stages[0].job.resources = {{"priority", "1"}};
+  study.definition.stages[1].fields = study.definition.stages[0].fields;
+  for (auto& [id, member] : study.shape.members) member.field_size = id.index < 200 ? 1000 : kStudyGridSize;
+  study.shape.store_size = 18 * kStudyGridSize;
+  study.shape.planner_delay = 1s;
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(600)) << model.planner().GetStopReason();
+  EXPECT_GT(model.planner().unit_count(), study.shape.members.size());
 }
 
 TEST(StudyPlacementTest, StopsWhenKeptDataHasFilledTheStores) {

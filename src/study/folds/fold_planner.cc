@@ -145,7 +145,10 @@ class FoldPlanner::SummaryPlanner {
     for (const auto& [partial_id, partial] : ledger.partials()) {
       if (partial.IsAtMaster()) continue;
       SharedState::Site& site = shared_.sites[partial.site];
-      (partial.kind == FoldPlan::Kind::kStatistics ? site.partial_size : site.maximum_size) += partial.size;
+      // One that waits for a member makes no room, and the member may wait for the room of a fold.
+      const bool can_leave = partial.kind == FoldPlan::Kind::kStatistics &&
+                             (partial.is_verified || !partial.chunk_unit_ids.empty());
+      (can_leave ? site.partial_size : site.maximum_size) += partial.size;
     }
     for (const auto& [unit_id, plan] : ledger.running_folds()) {
       if (plan.kind == FoldPlan::Kind::kStatistics)
@@ -217,6 +220,19 @@ class FoldPlanner::SummaryPlanner {
       }
     }
     units.ForEach([&](uint64_t unit_id) { ledger.DiscardUnit(unit_id); });
+  }
+
+  // A partial may grow with each input, and the store's reserve covers only kAssumedPartialSizeRatio of them.
+  uint64_t CountFittingInputs(SiteIndex site) const {
+    const SharedState::Site& store = shared_.sites[site];
+    // The new partial also repeats those that it merges.
+    const uint64_t used_size = store.used_size + store.maximum_size + 2 * store.partial_size;
+    const uint64_t input_size =
+        partial_size_ == 0
+            ? member_size_
+            : std::min(member_size_, partial_size_ / std::max<uint64_t>(partial_member_count_, 1));
+    return std::max((store.store_size - std::min(store.store_size, used_size)) / (input_size + 1),
+                    kAssumedPartialSizeRatio);
   }
 
   // Whether more fields wait for a fold than are still to come, and more than a batch. Otherwise the last
@@ -337,9 +353,10 @@ class FoldPlanner::SummaryPlanner {
         return;
       }
       FoldBatch batch;
+      const uint64_t max_input_count = std::min(limits.batch_member_count, CountFittingInputs(site));
       do {
         batch.Append(TakeReadyGroup(queue, queue.ready_groups.begin()->first));
-      } while (!queue.ready_groups.empty() && batch.CountInputs() < limits.batch_member_count &&
+      } while (!queue.ready_groups.empty() && batch.CountInputs() < max_input_count &&
                batch.size / kMaxBatchFactor < GetBatchSize(site));
       FoldPlan plan{.site = site, .members = std::move(batch.members)};
       for (const uint64_t partial_id : ListAvailablePartials(site)) {

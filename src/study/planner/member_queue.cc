@@ -21,6 +21,7 @@ void MemberQueue::AddEntries(std::vector<Entry> entries) {
   std::erase_if(entries, [&](const Entry& entry) { return is_queued_[entry.member_index]; });
   for (const Entry& entry : entries) {
     is_queued_[entry.member_index] = true;
+    begun_groups_.AddMember(entry.member_index);
     entries_.push_back(entry);
     std::ranges::push_heap(entries_, FollowsInTable);
   }
@@ -52,6 +53,7 @@ std::vector<uint32_t> MemberQueue::TakeMembers() {
     is_queued_[entry.member_index] = false;
   }
   size_ = 0;
+  begun_groups_.ClearMembers();
   ResetPaths();
   return indices;
 }
@@ -61,7 +63,7 @@ void MemberQueue::ResetPaths() {
   has_paths_ = false;
 }
 
-MemberQueue::Entry MemberQueue::SelectEntry(uint64_t max_sorted_count) {
+MemberQueue::Entry MemberQueue::SelectEntry(uint64_t max_sorted_count, bool completes_groups) {
   for (; !is_queued_[entries_.front().member_index]; entries_.pop_back())
     std::ranges::pop_heap(entries_, FollowsInTable);
   if (!has_paths_ && size_ <= max_sorted_count && forecaster_.HasDistinctPaths(stage_index_)) {
@@ -69,9 +71,16 @@ MemberQueue::Entry MemberQueue::SelectEntry(uint64_t max_sorted_count) {
     AddPaths(entries_);
   }
   const Entry& first = entries_.front();
-  if (!has_paths_ || first.order == 0) return first;
-  for (; !is_queued_[path_entries_.front().entry.member_index]; path_entries_.pop_back())
+  if (first.order == 0) return first;
+  for (; has_paths_ && !is_queued_[path_entries_.front().entry.member_index]; path_entries_.pop_back())
     std::ranges::pop_heap(path_entries_, FollowsByPath);
+  if (completes_groups && CountBegunMembers() > 0) {
+    const auto index = static_cast<uint32_t>(begun_groups_.queued_members().front());
+    const uint32_t order = begun_groups_.GetGroup(index) + 1;
+    const bool is_longest = has_paths_ && path_entries_.front().entry.order == order;
+    return {first.priority, order, is_longest ? path_entries_.front().entry.member_index : index};
+  }
+  if (!has_paths_) return first;
   const PathEntry& longest = path_entries_.front();
   if (has_groups_ && longest.entry.order == current_order_) return longest.entry;
   if (has_groups_ && first.order == current_order_) return first;
@@ -80,6 +89,7 @@ MemberQueue::Entry MemberQueue::SelectEntry(uint64_t max_sorted_count) {
 
 void MemberQueue::RemoveEntry(const Entry& entry) {
   is_queued_[entry.member_index] = false;
+  begun_groups_.StartMember(entry.member_index, is_queued_);
   if (entry.order != 0) current_order_ = entry.order;
   if (--size_ == 0) {
     entries_ = {};

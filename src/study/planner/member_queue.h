@@ -4,6 +4,7 @@
 #include <queue>
 #include <unordered_map>
 
+#include "study/planner/begun_groups.h"
 #include "study/planner/member_forecaster.h"
 
 namespace metacomm {
@@ -18,13 +19,14 @@ class MemberQueue {
     uint32_t member_index = 0;
   };
 
-  // `forecaster` must outlive this object. Without `has_groups`, each member is a group.
+  // The references must outlive this object. Without `data_groups`, each member is a group.
   MemberQueue(const MemberForecaster& forecaster, uint32_t stage_index, uint64_t member_count,
-              bool has_groups)
+              const std::vector<uint32_t>& data_groups)
       : forecaster_(forecaster),
         stage_index_(stage_index),
-        has_groups_(has_groups),
-        is_queued_(member_count) {}
+        has_groups_(!data_groups.empty()),
+        is_queued_(member_count),
+        begun_groups_(data_groups) {}
 
   // Skips the members that it has already.
   void AddEntries(std::vector<Entry> entries);
@@ -33,13 +35,16 @@ class MemberQueue {
   // The forecaster's predictions have changed.
   void ResetPaths();
   // Returns the next member of a queue that is not empty. With more than `max_sorted_count` members, none
-  // is due.
-  Entry SelectEntry(uint64_t max_sorted_count);
+  // is due. With `completes_groups`, the members of data groups that have begun precede all priorities.
+  Entry SelectEntry(uint64_t max_sorted_count, bool completes_groups);
   // `entry` is what SelectEntry has just returned.
   void RemoveEntry(const Entry& entry);
 
   // Whether the latest member that has left is of the same data group.
   bool ContinuesGroup(const Entry& entry) const { return entry.order == current_order_; }
+  uint64_t size() const { return size_; }
+  // Those of the members whose data group has begun.
+  uint64_t CountBegunMembers() const { return begun_groups_.queued_members().size(); }
   bool empty() const { return size_ == 0; }
 
  private:
@@ -57,6 +62,7 @@ class MemberQueue {
   const bool has_groups_;
   std::vector<bool> is_queued_;  // By member.
   uint64_t size_ = 0;
+  BegunGroups begun_groups_;
   // Two heaps of the same members. Either may still have a member that has left through the other.
   std::vector<Entry> entries_;
   std::vector<PathEntry> path_entries_;

@@ -1,50 +1,116 @@
 #include "study/planner/store_budget.h"
 
+#include <numeric>
+
 namespace metacomm {
 namespace {
 
 // A larger capacity is taken as this one, so that sums do not overflow.
 constexpr uint64_t kMaxSiteCapacity = uint64_t{1} << 56;
-// Folds get a quarter of a store, which docs/summaries.md lets a partial fill, but at most this many times
-// the expected size of a partial.
-constexpr uint64_t kFoldCapacityDivisor = 4, kMaxReservedPartialCount = 8;
+// Folds get room for a partial and its successor, within the quarter of a store that docs/summaries.md lets
+// a partial fill.
+constexpr uint64_t kFoldCapacityDivisor = 4, kReservedPartialCount = 2;
+// Chains start in advance while all fit this share of the stores, and otherwise until this many members are
+// ready for each worker.
+constexpr double kAdvanceCapacityShare = 0.75;
+constexpr uint64_t kReadyMembersPerWorker = 2;
 
 }  // namespace
 
 StoreBudget::StoreBudget(const StudyGraph& graph, const StoredDataTracker& data,
                          const SummaryTracker& summaries, const std::vector<PlannerSite>& sites,
-                         std::vector<uint64_t> open_counts, bool are_sites_limited)
+                         std::vector<StageLoad> loads, bool are_sites_limited)
     : graph_(graph),
       data_(data),
       summaries_(summaries),
       sites_(sites),
-      open_counts_(std::move(open_counts)),
+      loads_(std::move(loads)),
       are_sites_limited_(are_sites_limited) {
-  for (size_t index = 0; index < sites.size(); ++index) {
-    const PlannerSite& site = sites[index];
+  for (const PlannerSite& site : sites) {
     if (site.contact != PlannerSite::Contact::kReachable) continue;
     worker_count_ += site.worker_count;
-    if (site.store_capacity == UINT64_MAX) {
-      unmeasured_worker_count_ += site.worker_count;
-    } else if (site.worker_count > 0) {
-      const Space space = GetSiteSpace(index);
-      space_ = {space_.capacity + space.capacity, space_.fold_size + space.fold_size};
-      used_size_ += GetSiteUse(index);
-    }
+    if (site.store_capacity == UINT64_MAX) unmeasured_worker_count_ += site.worker_count;
   }
   is_idle_ = !has_pending_folds_;
   for (uint32_t stage_index = 0; stage_index < graph.stage_count(); ++stage_index) {
     reserved_size_ += GetReservedSize(stage_index);
-    is_idle_ = is_idle_ && open_counts_[stage_index] == 0;
+    is_idle_ = is_idle_ && loads_[stage_index].open_count == 0;
   }
+  EstimateChainSizes();
+}
+
+// A stage without a result is taken to be like the largest.
+void StoreBudget::EstimateChainSizes() {
+  uint64_t max_size = 0;
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    max_size = std::max(max_size, data_.EstimateResultSize(index).value_or(0));
+    has_unknown_size_ |= !data_.EstimateResultSize(index);
+  }
+  chain_sizes_.resize(graph_.stage_count());
+  for (uint32_t index = graph_.stage_count(); index-- > 0;) {
+    const auto size = static_cast<double>(data_.EstimateResultSize(index).value_or(max_size));
+    chain_sizes_[index] = std::max(chain_sizes_[index], size);
+    const StageNode& node = graph_.GetNode(index);
+    if (!node.reads_temporary_data) continue;
+    const uint32_t source_index = std::ranges::max(node.stored_inputs, {}, &FieldId::stage_index).stage_index;
+    chain_sizes_[source_index] += chain_sizes_[index] * loads_[index].expected_count /
+                                  std::max(loads_[source_index].expected_count, 1.0);
+  }
+}
+
+bool StoreBudget::FitsChains(uint32_t stage_index, uint64_t count) const {
+  if (unmeasured_worker_count_ > 0) return true;
+  double size =
+      static_cast<double>(space_.used_size) + static_cast<double>(count) * chain_sizes_[stage_index];
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    const uint64_t queued_count = graph_.GetNode(index).reads_temporary_data ? loads_[index].queued_count : 0;
+    size += static_cast<double>(loads_[index].open_count + queued_count) * chain_sizes_[index];
+  }
+  return size <= kAdvanceCapacityShare * static_cast<double>(space_.capacity);
+}
+
+bool StoreBudget::RequiresWholeGroups(uint32_t stage_index, uint64_t begun_count) const {
+  return begun_count > 0 && graph_.GetNode(stage_index).has_temporary_field &&
+         data_.EstimateResultSize(stage_index) &&
+         (has_unknown_size_ || !FitsChains(stage_index, begun_count + 1));
+}
+
+bool StoreBudget::DefersChain(uint32_t stage_index) const {
+  if (!graph_.GetNode(stage_index).has_temporary_field) return false;
+  uint64_t open_count = 0, queued_count = 0;
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    open_count += loads_[index].open_count;
+    if (graph_.GetNode(index).reads_temporary_data) queued_count += loads_[index].queued_count;
+  }
+  const uint64_t required_count = kReadyMembersPerWorker * worker_count_;
+  if (open_count == 0 || open_count + queued_count < required_count) return false;
+  // A size that is still unknown may be far larger than assumed.
+  const StageLoad& load = loads_[stage_index];
+  return (has_unknown_size_ && load.open_count >= required_count + load.committed_count) ||
+         !FitsChains(stage_index, 1);
 }
 
 StoreBudget::Space StoreBudget::GetSiteSpace(SiteIndex site) const {
   const uint64_t capacity = std::min(sites_[site].store_capacity, kMaxSiteCapacity);
-  const uint64_t partial_size = summaries_.has_started() ? summaries_.planner().EstimatePartialSize() : 0;
-  return {capacity,
-          std::max(std::min(partial_size, capacity / 2),
-                   std::min(kMaxReservedPartialCount * partial_size, capacity / kFoldCapacityDivisor))};
+  if (!summaries_.has_started()) return {capacity, 0, GetSiteUse(site)};
+  // The partials that the store has are in that part, and the next one must fit beside them.
+  const uint64_t partial_size = summaries_.planner().EstimatePartialSize();
+  uint64_t fold_size = std::min(kReservedPartialCount * partial_size, capacity / kFoldCapacityDivisor);
+  fold_size -= std::min(fold_size, summaries_.GetPartialSize(site));
+  return {capacity, std::max(std::min(partial_size, capacity / 2), fold_size), GetSiteUse(site)};
+}
+
+StoreBudget::Space StoreBudget::SumSpace(const std::set<SiteIndex>& excluded_sites) const {
+  Space sum;
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const PlannerSite& site = sites_[index];
+    if (site.contact != PlannerSite::Contact::kReachable || site.worker_count == 0 ||
+        site.store_capacity == UINT64_MAX || excluded_sites.contains(index))
+      continue;
+    const Space space = GetSiteSpace(index);
+    sum = {sum.capacity + space.capacity, sum.fold_size + space.fold_size, sum.used_size + space.used_size};
+  }
+  return sum;
 }
 
 // Kept fields may fill a store.
@@ -68,42 +134,55 @@ uint64_t StoreBudget::GetLimit(uint32_t stage_index, Use use, Space space) const
   return capacity - std::min(capacity, std::max(headroom, fold_size + reader_size));
 }
 
-bool StoreBudget::FitsWithinLimit(uint32_t stage_index, Use use, uint64_t size) const {
-  const uint64_t limit = GetLimit(stage_index, use, space_);
-  if (!are_sites_limited_) return used_size_ + reserved_size_ + size <= limit;
+bool StoreBudget::FitsWithinLimit(uint32_t stage_index, Use use, uint64_t size, Space space) const {
+  const uint64_t limit = GetLimit(stage_index, use, space);
+  if (!are_sites_limited_) return space.used_size + reserved_size_ + size <= limit;
   // The sites start no more than fits, so only the stage's own units compete for its limit. More may wait
   // in the sites' queues, which then have a choice; but the rest of an open group must fit the headroom.
-  uint64_t queued_size = IsGrouped(stage_index) ? (space_.capacity - limit) / 2 : 2 * worker_count_ * size;
-  // A site whose StoreLimit is outdated starts its whole queue.
-  if (const uint64_t fold_size = GetFoldSize(stage_index, space_); fold_size > 0)
-    queued_size = std::min(queued_size, space_.capacity - fold_size - limit);
-  return used_size_ + size <= limit &&
-         used_size_ + GetReservedSize(stage_index) + size <= limit + queued_size;
+  const uint64_t queued_size =
+      IsGrouped(stage_index) ? (space.capacity - limit) / 2 : 2 * worker_count_ * size;
+  return space.used_size + size <= limit &&
+         space.used_size + GetReservedSize(stage_index) + size <= limit + queued_size &&
+         LeavesFoldsRoom(stage_index, use, size);
 }
 
-bool StoreBudget::TryReserve(uint32_t stage_index, Use use) {
-  const std::optional<uint64_t> size = data_.EstimateResultSize(stage_index);
-  const uint64_t open_count = open_counts_[stage_index];
-  has_exceeded_limit_ = false;
-  if (use == Use::kStartsChain && throttles_starts_ && size != 0U) {
-    uint64_t stage_size = GetReservedSize(stage_index) + size.value_or(space_.capacity);
-    for (const uint32_t field_index : graph_.GetNode(stage_index).stored_fields)
-      stage_size += data_.GetFieldSize({stage_index, field_index});
-    if (stage_size > space_.capacity / 8) return false;
+// A site whose StoreLimit is outdated starts its whole queue.
+bool StoreBudget::LeavesFoldsRoom(uint32_t stage_index, Use use, uint64_t size) const {
+  if (GetFoldSize(stage_index, space_) == 0) return true;
+  const uint64_t member_size = space_.capacity - space_.fold_size;
+  // The units that start chains leave the readers half of their headroom.
+  uint64_t start_size = 0, start_limit = member_size;
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    if (GetUse(index) != Use::kStartsChain) continue;
+    start_size += GetReservedSize(index);
+    start_limit =
+        std::min(start_limit, std::midpoint(GetLimit(index, Use::kStartsChain, space_), member_size));
   }
+  if (use == Use::kStartsChain) return space_.used_size + reserved_size_ + size <= start_limit;
+  // They exceed that after the loss of a site, and then only the readers can make room for them.
+  const uint64_t admissible_size =
+      std::min(start_size, start_limit - std::min(start_limit, space_.used_size));
+  return space_.used_size + reserved_size_ - start_size + admissible_size + size <= member_size;
+}
+
+bool StoreBudget::TryReserve(uint32_t stage_index, Use use, const std::set<SiteIndex>& unfit_sites) {
+  const std::optional<uint64_t> size = data_.EstimateResultSize(stage_index);
+  const uint64_t open_count = loads_[stage_index].open_count;
+  has_exceeded_limit_ = false;
   if (!size) {
     if (open_count >= std::max<uint64_t>(worker_count_, 1)) return false;
   } else if (*size > 0 && open_count >= 2 * unmeasured_worker_count_) {
     // A group that needs more than the limit is finished with the headroom, half of the rest at a time.
-    const bool uses_headroom = is_idle_ &&
-                               used_size_ + reserved_size_ + (open_count + 1) * *size <= space_.capacity &&
-                               open_count < worker_count_;
-    has_exceeded_limit_ = !FitsWithinLimit(stage_index, use, *size);
+    const bool uses_headroom =
+        is_idle_ && space_.used_size + reserved_size_ + (open_count + 1) * *size <= space_.capacity &&
+        open_count < worker_count_;
+    has_exceeded_limit_ =
+        !FitsWithinLimit(stage_index, use, *size, unfit_sites.empty() ? space_ : SumSpace(unfit_sites));
     if (has_exceeded_limit_ && !uses_headroom) return false;
     if (are_sites_limited_ && !FitsAnyStore(stage_index)) return false;
   }
   reserved_size_ += size.value_or(0);
-  ++open_counts_[stage_index];
+  ++loads_[stage_index].open_count;
   return true;
 }
 
@@ -111,6 +190,14 @@ bool StoreBudget::LimitsConcurrency(uint32_t stage_index, double workers_per_mem
   const auto size = static_cast<double>(data_.EstimateResultSize(stage_index).value_or(0));
   return unmeasured_worker_count_ == 0 && 2 * static_cast<double>(space_.capacity) * workers_per_member <
                                               size * static_cast<double>(worker_count_);
+}
+
+uint64_t StoreBudget::GetExcessSize(SiteIndex site) const {
+  const Space space = GetSiteSpace(site);
+  uint64_t limit = space.capacity;
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index)
+    limit = std::min(limit, GetLimit(index, Use::kStartsChain, space));
+  return space.used_size - std::min(space.used_size, limit);
 }
 
 bool StoreBudget::FitsStore(uint32_t stage_index, SiteIndex site) const {
@@ -141,6 +228,16 @@ uint64_t StoreBudget::GetRoom(uint32_t stage_index, SiteIndex site) const {
   return limit - std::min(limit, GetSiteUse(site));
 }
 
+// The budget of all stores has reserved room for the open units, and an unfinished group releases nothing.
+uint64_t StoreBudget::GetGroupRoom(uint32_t stage_index, SiteIndex site) const {
+  if (!IsGrouped(stage_index)) return GetRoom(stage_index, site);
+  const Space space = GetSiteSpace(site);
+  const uint64_t limit =
+      std::min(std::midpoint(GetLimit(stage_index, GetUse(stage_index), space), space.capacity),
+               space.capacity - GetFoldSize(stage_index, space));
+  return limit - std::min(limit, space.used_size);
+}
+
 uint64_t StoreBudget::GetMissingSize(uint32_t stage_index, SiteIndex site, uint64_t result_count) const {
   const uint64_t size = result_count * data_.EstimateResultSize(stage_index).value_or(0);
   return size - std::min(size, GetRoom(stage_index, site));
@@ -150,7 +247,7 @@ std::set<SiteIndex> StoreBudget::ListFullSites(uint32_t stage_index) const {
   const uint64_t size = data_.EstimateResultSize(stage_index).value_or(0);
   std::set<SiteIndex> full_sites;
   for (size_t index = 0; index < sites_.size(); ++index) {
-    if (size > 0 && (GetRoom(stage_index, index) < size || sites_[index].has_refused_write))
+    if (size > 0 && (GetGroupRoom(stage_index, index) < size || sites_[index].has_refused_write))
       full_sites.insert(index);
   }
   return full_sites;
@@ -167,12 +264,7 @@ StoreLimits StoreBudget::ListSiteLimits(SiteIndex site, bool is_stuck) const {
   for (uint32_t stage_index = graph_.stage_count(); stage_index-- > 0;) {
     const uint64_t size = data_.EstimateResultSize(stage_index).value_or(0);
     if (size == 0) continue;
-    uint64_t room = GetRoom(stage_index, site);
-    // The budget of all stores has reserved room for these, and an unfinished group releases nothing.
-    if (IsGrouped(stage_index))
-      room = std::max(
-          room, free_size -
-                    std::min(free_size, (capacity - GetLimit(stage_index, GetUse(stage_index), space)) / 2));
+    uint64_t room = GetGroupRoom(stage_index, site);
     if (room >= size * sites_[site].worker_count * 2 && later_room > 0)
       room = std::max(room, std::min(later_room + size * sites_[site].worker_count, free_size));
     // A site learns that a result is saved a moment before it learns its new room.

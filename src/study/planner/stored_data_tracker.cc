@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace metacomm {
+namespace {
+
+// The recent size is a moving average over about this many results.
+constexpr uint64_t kRecentResultCount = 4;
+
+}  // namespace
 
 StoredDataTracker::StoredDataTracker(const StudyGraph& graph) : graph_(graph), stages_(graph.stage_count()) {
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
@@ -25,6 +31,7 @@ void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
   Stage& stage = stages_[member.stage_index];
   if (facts.site >= used_sizes_.size()) used_sizes_.resize(facts.site + 1);
   ++stage.result_count;
+  const uint64_t previous_total_size = stage.total_result_size;
   for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
     Blob& blob = stage.blobs[field_index][member.index];
     blob.size = facts.fields[field_index].stored_size;
@@ -36,6 +43,9 @@ void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
     stage.total_result_size += blob.size;
     CheckRelease(member, field_index);
   }
+  const uint64_t count = std::min(stage.result_count, kRecentResultCount);
+  stage.recent_size =
+      (stage.recent_size * (count - 1) + stage.total_result_size - previous_total_size) / count;
 }
 
 void StoredDataTracker::RemoveResult(MemberId member) {
@@ -120,7 +130,7 @@ std::optional<uint64_t> StoredDataTracker::EstimateResultSize(uint32_t stage_ind
   const Stage& stage = stages_[stage_index];
   if (graph_.GetNode(stage_index).stored_fields.empty()) return 0;
   if (stage.result_count == 0) return std::nullopt;
-  return stage.total_result_size / stage.result_count;
+  return std::max(stage.total_result_size / stage.result_count, stage.recent_size);
 }
 
 }  // namespace metacomm

@@ -62,7 +62,8 @@ class StoredDataTracker {
   uint64_t GetFieldSize(FieldId field) const {
     return stages_[field.stage_index].field_sizes[field.field_index];
   }
-  // The mean size of a member's stored fields. It is unknown until the first result of a stage that has some.
+  // The mean size of a member's stored fields, or that of the latest few if it is larger. It is unknown until
+  // the first result of a stage that has some.
   std::optional<uint64_t> EstimateResultSize(uint32_t stage_index) const;
 
  private:
@@ -70,7 +71,7 @@ class StoredDataTracker {
     std::vector<std::vector<Blob>> blobs;  // By field, then by member. A field at the master has none.
     std::vector<uint64_t> field_sizes;     // Of the present blobs.
     std::vector<Hold> row_holds;
-    uint64_t result_count = 0, total_result_size = 0;
+    uint64_t result_count = 0, total_result_size = 0, recent_size = 0;
   };
 
   void ChangeHold(MemberId member, uint32_t field_index, Hold previous_hold, Hold hold);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "export/selection.h"
+#include "study/planner/eviction_selector.h"
 
 namespace metacomm {
 namespace {
@@ -38,7 +39,7 @@ StudyPlanner::StudyPlanner(const StudyGraph& graph, PlannerOptions options)
   stages_.reserve(graph.stage_count());
   for (uint32_t index = 0; index < graph.stage_count(); ++index) {
     stages_.push_back({MemberQueue(forecaster_, index, graph.GetStage(index).unit_count(),
-                                   !graph.GetNode(index).data_groups.empty())});
+                                   graph.GetNode(index).data_groups)});
   }
 }
 
@@ -564,11 +565,15 @@ bool StudyPlanner::CheckInputs(MemberId member) {
 }
 
 StoreBudget StudyPlanner::MakeBudget() const {
-  std::vector<uint64_t> open_counts;
-  open_counts.reserve(stages_.size());
-  for (const Stage& stage : stages_)
-    open_counts.push_back(stage.open_units.size() - stranded_units_.Intersect(stage.open_units).size());
-  return {graph_, data_, summaries_, sites_, std::move(open_counts), options_.are_sites_limited};
+  std::vector<StoreBudget::StageLoad> loads;
+  for (uint32_t index = 0; index < stages_.size(); ++index) {
+    const Stage& stage = stages_[index];
+    loads.push_back(
+        {stage.open_units.size() - stranded_units_.Intersect(stage.open_units).size(), stage.queue.size(),
+         members_.CountMembers(index, MemberState::kCommitted),
+         forecaster_.EstimatePassShare(index) * static_cast<double>(graph_.GetStage(index).unit_count())});
+  }
+  return {graph_, data_, summaries_, sites_, std::move(loads), options_.are_sites_limited};
 }
 
 double StudyPlanner::CountSlots(MemberId member) const {
@@ -705,9 +710,12 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
   Stage& stage = stages_[stage_index];
   stage.lacks_space = stage.awaits_sites = false;
   const uint64_t max_sorted_count = std::min(kSortedMembersPerWorker * CountWorkers(), kMaxSortedMemberCount);
+  const bool has_resources = !graph_.GetStage(stage_index).job.resources.empty();
   MembersBySite members;
   for (uint64_t count = 0; !stage.queue.empty() && count < max_count;) {
-    const MemberQueue::Entry entry = stage.queue.SelectEntry(max_sorted_count);
+    // A member that runs ahead of its data group occupies the store until the rest has followed.
+    const bool completes_groups = budget.RequiresWholeGroups(stage_index, stage.queue.CountBegunMembers());
+    const MemberQueue::Entry entry = stage.queue.SelectEntry(max_sorted_count, completes_groups);
     const MemberId member{stage_index, entry.member_index};
     if (NeedsUnit(member) && CheckInputs(member)) {
       const bool starts_chain = !node.reads_temporary_data && !HasRepetition(member);
@@ -716,8 +724,12 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
           site && MayDelayMember(member, entry) &&
           (starts_chain ? HasEnoughWork(*site, member, budget) : HasEnoughReaders(stage_index, count));
       if (stage.awaits_sites) break;
+      stage.awaits_sites = starts_chain && entry.priority <= stage.lowest_priority &&
+                           !placer_.FindGroupSite(member) && budget.DefersChain(stage_index);
+      if (stage.awaits_sites) break;
       stage.lacks_space = !budget.TryReserve(
-          stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain);
+          stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain,
+          has_resources ? placer_.ListUnfitSites(options_.get_class(member).needs) : std::set<SiteIndex>());
       if (stage.lacks_space) {
         stage.is_slowed |= budget.LimitsConcurrency(stage_index, CountSlots(member));
         break;
@@ -737,7 +749,7 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
     }
     stage.queue.RemoveEntry(entry);
   }
-  if (graph_.GetStage(stage_index).job.resources.empty()) return members;
+  if (!has_resources) return members;
   for (auto& [site, site_members] : members) {
     std::map<UnitClass, std::vector<MemberId>> classes;
     for (const MemberId member : std::exchange(site_members, {}))
@@ -784,9 +796,7 @@ void StudyPlanner::AddMembers(StudyPlan& plan) {
   for (const uint32_t stage_index : stage_indices) {
     FillQueue(stage_index);
     AddUnits(AdmitMembers(stage_index, budget, options_.max_added_count - plan.record.units.size()), plan);
-    if (stages_[stage_index].lacks_space && graph_.GetNode(stage_index).reads_temporary_data &&
-        data_.EstimateResultSize(stage_index))
-      budget.ThrottleChainStarts();
+    budget.SetQueuedCount(stage_index, stages_[stage_index].queue.size());
   }
 }
 
@@ -806,6 +816,7 @@ void StudyPlanner::AddFolds(TimePoint now, StudyPlan& plan) {
 StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   StudyPlan plan{.first_unit_id = unit_count()};
   UpdateStates();
+  RemoveForfeitedResults();
   if (!ended_repetitions_.empty()) DropUnneededRepetitions();
   // A replaced input may make a later repetition obsolete.
   std::ranges::sort(ended_repetitions_);
@@ -839,7 +850,36 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
                (!stage.queue.empty() && (!(stage.lacks_space || stage.awaits_sites) || !plan.empty()));
       });
   is_settled_ = !plan.has_more_work;
+  if (is_settled_) EvictResults();
+  plan.has_more_work |= !forfeited_units_.empty();
+  is_settled_ = !plan.has_more_work;
   return plan;
+}
+
+// Each eviction needs more committed members than the previous one, so stores that are too small stop the
+// run.
+void StudyPlanner::EvictResults() {
+  if ((HasOpenMember() && !is_stuck_) || !options_.are_sites_limited || !ExpectsNoEvent()) return;
+  const bool would_stop = HasOpenMember() ? !DescribeUnstorableUnits().empty()
+                                          : std::ranges::any_of(stages_, &Stage::lacks_space);
+  if (!would_stop && std::ranges::none_of(sites_, &PlannerSite::has_refused_write)) return;
+  uint64_t committed_count = 0;
+  for (uint32_t index = 0; index < stages_.size(); ++index)
+    committed_count += members_.CountMembers(index, MemberState::kCommitted);
+  if (committed_count <= eviction_committed_count_) return;
+  eviction_committed_count_ = committed_count;
+  const StoreBudget budget = MakeBudget();
+  std::vector<uint64_t> excess_sizes(sites_.size());
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    if (sites_[site].TakesUnits() && (would_stop || sites_[site].has_refused_write))
+      excess_sizes[site] = budget.GetExcessSize(site);
+  }
+  const std::vector<MemberId> members =
+      SelectEvictedMembers(graph_, data_, std::move(excess_sizes), [&](MemberId member) {
+        return members_.GetMember(member).state == MemberState::kCommitted &&
+               !final_results_.IsProtected(members_.GetMember(member).unit_id);
+      });
+  for (const MemberId member : members) forfeited_units_.Insert(members_.GetMember(member).unit_id);
 }
 
 PlacementUpdate StudyPlanner::TakePlacements() {
@@ -985,14 +1025,17 @@ std::string StudyPlanner::DescribeUnrestorableMembers() const {
       description, cause, stage_name, FormatUnitList(rows));
 }
 
-std::string StudyPlanner::GetStopReason() const {
-  if (std::string refusal = summaries_.GetRefusal(); !refusal.empty()) return refusal;
+bool StudyPlanner::ExpectsNoEvent() const {
   const auto has_workers = [](const PlannerSite& site) {
     return site.contact == SiteContactState::kReachable && site.worker_count > 0;
   };
-  if (!is_settled_ || summaries_.HasPendingFolds() || std::ranges::any_of(sites_, &PlannerSite::IsAwaited) ||
-      std::ranges::none_of(sites_, has_workers))
-    return {};
+  return is_settled_ && !summaries_.HasPendingFolds() &&
+         std::ranges::none_of(sites_, &PlannerSite::IsAwaited) && std::ranges::any_of(sites_, has_workers);
+}
+
+std::string StudyPlanner::GetStopReason() const {
+  if (std::string refusal = summaries_.GetRefusal(); !refusal.empty()) return refusal;
+  if (!ExpectsNoEvent()) return {};
   if (HasOpenMember()) return DescribeUnstorableUnits();
   if (std::string reason = DescribeUnrestorableMembers(); !reason.empty()) return reason;
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {

@@ -212,6 +212,10 @@ class StudyPlanner {
   // Counts the open units that can run at reachable sites, up to `limit`.
   uint64_t CountRunnableUnits(uint64_t limit) const;
   bool HasOpenMember() const;
+  // Whether nothing is left to plan, and neither a fold nor a site is awaited.
+  bool ExpectsNoEvent() const;
+  // Forfeits provisional results if nothing runs, and their fields leave no room for the earlier rows.
+  void EvictResults();
   // Returns a stop reason if every open member fits only sites whose stores cannot hold its result.
   std::string DescribeUnstorableUnits() const;
   // Returns a stop reason if something needs the data of a member that cannot be restored.
@@ -244,9 +248,11 @@ class StudyPlanner {
   FinalResults final_results_;
   RangeSet discarded_units_;
   std::set<uint32_t> side_effect_stages_;
-  RangeSet forfeited_units_;  // Provisional results with side effects, whose data is needed again.
+  // Provisional results that are evicted, or that have side effects and whose data is needed again.
+  RangeSet forfeited_units_;
   std::map<MemberId, std::vector<MemberId>> parked_members_;  // By an input that they wait for.
   RangeSet withdrawn_units_;                                  // Since the latest plan.
+  uint64_t eviction_committed_count_ = 0;                     // The committed members at the latest eviction.
   bool is_settled_ = false;                                   // The latest plan has left nothing to plan.
 };
 
