@@ -15,6 +15,7 @@ bash then catches the signal only to clean up, and the death of a process with a
 
 Deaths by the signal are an answer only if those processes, or children that they have started since, have changed a file of the checkpoint.
 Otherwise it is `SignalAnswer::kEmpty`, which another node's complete answer outweighs.
+The first attempt let any normal exit count as an answer, and failed 2 of 10 runs: bash's child has the handler between fork and exec, and then exits with 0.
 
 ## Cost
 

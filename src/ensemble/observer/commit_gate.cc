@@ -142,7 +142,8 @@ CommitStatus CommitGate::AnswerRequest(const CommitRequest& request) {
 void CommitGate::EndAttempt() {
   if (!rule_) return;
   should_hold_ = holds_commit_ = is_frozen_ = false;
-  is_signaled_ = has_answer_ = has_failed_answer_ = has_deferred_termination_ = false;
+  is_signaled_ = has_failed_answer_ = has_deferred_termination_ = false;
+  has_death_by_signal_ = has_answering_mutation_ = false;
   unsignaled_threads_.clear();
   answering_programs_.clear();
   answered_programs_.clear();
@@ -160,7 +161,7 @@ SignalAnswer CommitGate::GetAnswer() const {
   if (!is_signaled_) return SignalAnswer::kNone;
   if (!answering_programs_.empty()) return SignalAnswer::kPending;
   if (has_failed_answer_) return SignalAnswer::kFailed;
-  return has_answer_ ? SignalAnswer::kComplete : SignalAnswer::kEmpty;
+  return has_death_by_signal_ && !has_answering_mutation_ ? SignalAnswer::kEmpty : SignalAnswer::kComplete;
 }
 
 bool CommitGate::IsRepeatedProgram(pid_t thread_id) const {
@@ -232,7 +233,7 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
 
 void CommitGate::StartMutation(pid_t thread_id, Mutation mutation) {
   is_committed_ = false;
-  has_answer_ |= is_signaled_ && !unsignaled_threads_.contains(thread_id);
+  has_answering_mutation_ |= is_signaled_ && !unsignaled_threads_.contains(thread_id);
   running_calls_[thread_id] = std::move(mutation);
 }
 
@@ -309,13 +310,14 @@ void CommitGate::RecordSignal(int signal_number) {
 }
 
 // A model may answer with the status 128 plus the signal's number. A death by the signal is no answer by
-// itself: bash and some runtime libraries catch it only to clean up.
+// itself: bash and some runtime libraries catch it only to clean up. Another's exit does not make it one, since
+// a child has its parent's handlers between fork and exec.
 void CommitGate::RecordExit(pid_t thread_id, int status) {
   const auto program = answering_programs_.extract(thread_id);
   if (!program) return;
   answered_programs_.insert(program.mapped());
   const int code = WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
-  has_answer_ |= !WIFSIGNALED(status);
+  has_death_by_signal_ |= WIFSIGNALED(status);
   has_failed_answer_ |= code != 0 && code != 128 + rule_->signal_number;
 }
 

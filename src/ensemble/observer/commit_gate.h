@@ -36,7 +36,7 @@ struct CommitRequest {
 // nodes.
 enum class SignalAnswer : uint8_t {
   kNone,
-  kEmpty,     // The signal itself has ended them all, and none has changed a file of the checkpoint.
+  kEmpty,     // Like kComplete, but the signal itself has ended one, and none has changed a checkpoint file.
   kComplete,  // All have exited, and no file of the checkpoint can change any more.
   kFailed,    // Likewise, but one has a failure's status, was ended by another signal, or was started again.
   kPending,
@@ -128,7 +128,7 @@ class CommitGate {
   std::optional<CommitRule> rule_;
   bool should_hold_ = false, holds_commit_ = false, is_frozen_ = false;
   bool is_signaled_ = false, has_failed_answer_ = false, has_deferred_termination_ = false;
-  bool has_answer_ = false;  // See SignalAnswer::kEmpty.
+  bool has_death_by_signal_ = false, has_answering_mutation_ = false;  // See SignalAnswer::kEmpty.
   std::set<pid_t>
       unsignaled_threads_;  // Those that ran when the signal came, in processes without a handler.
   std::map<pid_t, std::string> answering_programs_;  // By process id.
