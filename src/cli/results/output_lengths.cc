@@ -9,6 +9,7 @@
 #include "result_log/reader/result_source.h"
 #include "store/stored_field.h"
 #include "study/reader/stage_view.h"
+#include "table/input/series_output.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -20,10 +21,9 @@ using LengthSurvey = std::map<std::string, std::map<uint64_t, RangeSet>>;
 // Returns an empty survey of the outputs whose length neither the declaration nor the format may state.
 LengthSurvey ListUnshapedOutputs(const TableJob& job) {
   LengthSurvey survey;
-  for (const OutputDeclaration& output : ParseOutputDeclarations(job.definition.outputs)) {
-    const bool may_be_raw = output.kind == OutputKind::kArray && output.has_declared_type &&
-                            output.format.value_or(ArrayFormat::kRaw) == ArrayFormat::kRaw;
-    if (!output.has_declared_shape && (output.kind == OutputKind::kColumn || may_be_raw)) survey[output.name];
+  for (const OutputOption& option : job.definition.outputs) {
+    const OutputDeclaration output = ParseOutputDeclarations({option}).front();
+    if (!output.has_declared_shape && MayBeSeries(option.kind, option.text)) survey[output.name];
   }
   return survey;
 }

@@ -310,8 +310,8 @@ void CommitGate::RecordSignal(int signal_number) {
 }
 
 // A model may answer with the status 128 plus the signal's number. A death by the signal is no answer by
-// itself: bash and some runtime libraries catch it only to clean up. Another's exit does not make it one, since
-// a child has its parent's handlers between fork and exec.
+// itself: bash and some runtime libraries catch it only to clean up. Another's exit does not make it one,
+// since a child has its parent's handlers between fork and exec.
 void CommitGate::RecordExit(pid_t thread_id, int status) {
   const auto program = answering_programs_.extract(thread_id);
   if (!program) return;

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "table/input/series_output.h"
 #include "table/member/pinning/pinned_files.h"
 #include "table/output/output_declaration.h"
 
@@ -52,7 +53,8 @@ uint64_t HashStage(const StudyDefinition& study, const StageDefinition& stage, C
   const auto write = [&](const auto&... values) { (WriteValue(writer, values), ...); };
   std::vector<OutputOption> outputs = definition.outputs;
   for (OutputOption& output : outputs) {
-    if (format == ChecksumFormat::kNamedColumns) output.text = RemoveOpenShape(std::move(output.text));
+    if (format == ChecksumFormat::kNamedColumns && MayBeSeries(output.kind, output.text))
+      output.text = RemoveOpenShape(std::move(output.text));
   }
   write(definition.command, outputs, definition.discards_standard_output, definition.output_abis,
         definition.member_inputs, definition.check_command, definition.requires_finite_values,

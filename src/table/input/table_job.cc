@@ -13,6 +13,7 @@
 #include "base/checksum.h"
 #include "base/files/file_parts.h"
 #include "base/files/file_version.h"
+#include "table/input/series_output.h"
 #include "table/input/text.h"
 #include "wire/directory_layout.h"
 
@@ -431,8 +432,14 @@ AttributeComparison CompareJobAttributes(const TableJob& job, const std::string&
   Json current = BuildAttributes(job, row_count);
   stored.emplace("inputs", nlohmann::json::array());
   current.emplace("inputs", Json::array());
-  for (auto& output : stored.at("outputs")) output = RemoveOpenShape(output);
-  for (auto& output : current.at("outputs")) output = RemoveOpenShape(output);
+  const auto normalize_output = [](const std::string& output) {
+    const OutputKind kind = output.starts_with("column ")  ? OutputKind::kColumn
+                            : output.starts_with("array ") ? OutputKind::kArray
+                                                           : OutputKind::kFile;
+    return MayBeSeries(kind, output) ? RemoveOpenShape(output) : output;
+  };
+  for (auto& output : stored.at("outputs")) output = normalize_output(output);
+  for (auto& output : current.at("outputs")) output = normalize_output(output);
   AttributeComparison comparison{row_count};
   CompareReaderVersions(job.definition.reader_version, stored_attributes, comparison.differences);
   for (const auto& [key, ordered_value] : current.items()) {
