@@ -13,7 +13,8 @@ namespace {
 // Of a group's maximum: the unit whose grid it has.
 constexpr const char* kGridUnitAttribute = "metacomm_grid_unit";
 // A fold reads a whole chunk of each blob at a time, and a buffer of each partial.
-constexpr size_t kMaxOpenMemberCount = 1024, kMaxOpenPartialCount = 64;
+// An open partial in the log holds a chunk of up to 8 MiB in memory.
+constexpr size_t kMaxOpenMemberCount = 1024, kMaxOpenPartialCount = 8;
 
 GridArray OpenStoredArray(const StoredArray& array, BlobReader& reader) {
   const TypePtr type = ReadStoredType(array.reference, reader);
@@ -113,7 +114,7 @@ void FieldFolder::AddSkippedMembers(const SummaryMembers& members) {
       inputs.members.emplace_back(empty_member).weight = members.GetWeight(index);
     skipped.AddInputs(std::move(inputs));
   }
-  if (skipped.partial()) inputs_.partials.push_back(*skipped.partial());
+  std::ranges::copy(skipped.partials(), std::back_inserter(inputs_.partials));
 }
 
 void FieldFolder::WritePartial(const std::function<void(ByteView)>& write) {
@@ -122,7 +123,7 @@ void FieldFolder::WritePartial(const std::function<void(ByteView)>& write) {
   writer.WriteFixed(uint64_t{compressed_grid.size()});
   writer.WriteRaw(compressed_grid);
   write(writer.bytes());
-  if (accumulator_.partial()) inputs_.partials.push_back(*accumulator_.partial());
+  std::ranges::copy(accumulator_.partials(), std::back_inserter(inputs_.partials));
   ExplainRefusal([&] { FoldToPartial(definition_, inputs_, resources_, write); });
 }
 

@@ -1,5 +1,6 @@
 #include "summary/fold/fold_accumulator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "summary/temporary_file.h"
@@ -28,13 +29,18 @@ ByteSource CollectBytes(const std::string& temporary_directory,
 }
 
 void FoldAccumulator::AddInputs(FoldInputs inputs) {
-  if (partial_) inputs.partials.push_back(*partial_);
-  partial_ = CollectBytes(temporary_directory_,
-                          [&](const auto& write) { FoldToPartial(definition_, inputs, resources_, write); });
+  // A partial is written again only together with half as much, so each member is written O(log n) times.
+  for (uint64_t size = first_size_; !partials_.empty() && partials_.back().size <= 2 * size;
+       partials_.pop_back())
+    size += inputs.partials.emplace_back(partials_.back()).size;
+  partials_.push_back(CollectBytes(temporary_directory_, [&](const auto& write) {
+    FoldToPartial(definition_, inputs, resources_, write);
+  }));
+  if (first_size_ == 0) first_size_ = partials_.back().size;
 }
 
 void FoldAccumulator::Finish(FoldInputs last_inputs, SummaryMaps& maps) const {
-  if (partial_) last_inputs.partials.push_back(*partial_);
+  std::ranges::copy(partials_, std::back_inserter(last_inputs.partials));
   FoldToMaps(definition_, last_inputs, resources_, maps);
 }
 

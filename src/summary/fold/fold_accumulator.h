@@ -4,8 +4,8 @@
 
 namespace metacomm {
 
-// Folds more inputs than can be open at once. It keeps one partial; a large one is in a temporary file. The
-// methods throw as FoldToPartial does.
+// Folds more inputs than can be open at once. It keeps one partial, or a few if they grow with their members;
+// a large one is in a temporary file. The methods throw as FoldToPartial does.
 class FoldAccumulator {
  public:
   // `definition` must outlive this object.
@@ -16,8 +16,8 @@ class FoldAccumulator {
         temporary_directory_(std::move(temporary_directory)) {}
 
   void AddInputs(FoldInputs inputs);
-  // Of the inputs so far; absent without any.
-  const std::optional<ByteSource>& partial() const { return partial_; }
+  // Of the inputs so far, largest first.
+  const std::vector<ByteSource>& partials() const { return partials_; }
   // Stores the summary of the inputs so far and of `last_inputs`.
   void Finish(FoldInputs last_inputs, SummaryMaps& maps) const;
 
@@ -25,7 +25,8 @@ class FoldAccumulator {
   const SummaryDefinition& definition_;
   FoldResources resources_;
   std::string temporary_directory_;
-  std::optional<ByteSource> partial_;
+  std::vector<ByteSource> partials_;
+  uint64_t first_size_ = 0;  // Of the first partial.
 };
 
 // Returns the bytes that `produce` passes to its argument. Many of them lie in a temporary file.

@@ -354,6 +354,25 @@ TEST(FoldTest, RefusesExactlyTheElementsThatOnlySomeMembersMiss) {
   }
 }
 
+TEST(FoldTest, GrowingPartialIsWrittenAgainOnlyALogarithmicNumberOfTimes) {
+  const SummaryDefinition definition{.probabilities = {0.5}, .resolution = 1};
+  FoldAccumulator accumulator(definition, {}, testing::TempDir());
+  std::mt19937 random(1);
+  FoldInputs all_inputs;
+  uint64_t written_size = 0;
+  for (int batch = 0; batch < 200; ++batch) {
+    FoldInputs inputs;
+    for (int index = 0; index < 200; ++index)
+      inputs.members.push_back({{PackArray<double>({static_cast<double>(random())})}});
+    std::ranges::copy(inputs.members, std::back_inserter(all_inputs.members));
+    accumulator.AddInputs(std::move(inputs));
+    written_size += accumulator.partials().back().size;
+  }
+  const Bytes expected = MakePartial(definition, all_inputs);
+  EXPECT_EQ(MakePartial(definition, {.partials = accumulator.partials()}), expected);
+  EXPECT_LT(written_size, 20 * expected.size());
+}
+
 TEST(FoldTest, DamagedPartialIsNeverAnotherMap) {
   const SummaryDefinition definition{.ranks = {2}, .probabilities = {0.5}, .resolution = 0.1};
   const Bytes partial =

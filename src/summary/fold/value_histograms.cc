@@ -12,9 +12,13 @@ constexpr int kBinDigitBits = 32;
 constexpr int kBinExponentBias = 64;
 // Far above the rounding of a sum of weights, and the tolerance of WeightedDistribution.
 constexpr double kWeightLimitMargin = 1e-6;
-constexpr size_t kMinPrunedBinCount = 8;
+constexpr size_t kMinUnsortedBinCount = 8;
 
 }  // namespace
+
+void ValueHistograms::Bin::AddWeight(const Bin& other) {
+  std::ranges::transform(digits, other.digits, digits.begin(), std::plus());
+}
 
 double ValueHistograms::Bin::GetWeight() const {
   const auto get_digit = [&](size_t index) { return static_cast<double>(digits[index]); };
@@ -32,14 +36,29 @@ ValueHistograms::ValueHistograms(const SummaryDefinition& definition, size_t wid
 
 void ValueHistograms::AddBin(size_t index, const Bin& bin) {
   std::vector<Bin>& bins = bins_[index];
-  const auto get_key = [](const Bin& entry) { return std::pair(entry.multiple, entry.exponent); };
-  const auto position = std::ranges::lower_bound(bins, get_key(bin), {}, get_key);
-  if (position != bins.end() && get_key(*position) == get_key(bin)) {
-    std::ranges::transform(position->digits, bin.digits, position->digits.begin(), std::plus());
-    return;
+  const std::span sorted_bins = std::span(bins).first(sorted_counts_[index]);
+  const auto position = std::ranges::lower_bound(sorted_bins, bin.GetKey(), {}, &Bin::GetKey);
+  if (position != sorted_bins.end() && position->GetKey() == bin.GetKey()) return position->AddWeight(bin);
+  bins.push_back(bin);
+  if (bins.size() >= sorted_bins.size() + sorted_bins.size() / 2 + kMinUnsortedBinCount) SortBins(index);
+}
+
+void ValueHistograms::SortBins(size_t index) {
+  std::vector<Bin>& bins = bins_[index];
+  const auto middle = bins.begin() + static_cast<ptrdiff_t>(sorted_counts_[index]);
+  std::ranges::sort(middle, bins.end(), {}, &Bin::GetKey);
+  std::ranges::inplace_merge(bins, middle, {}, &Bin::GetKey);
+  size_t count = 0;
+  for (const Bin& bin : bins) {
+    if (count > 0 && bins[count - 1].GetKey() == bin.GetKey()) {
+      bins[count - 1].AddWeight(bin);
+    } else {
+      bins[count++] = bin;
+    }
   }
-  bins.insert(position, bin);
-  if (bins.size() % kMinPrunedBinCount == 0) RemoveLowBins(index);
+  bins.resize(count);
+  RemoveLowBins(index);
+  sorted_counts_[index] = bins.size();
 }
 
 void ValueHistograms::RemoveLowBins(size_t index) {
@@ -86,12 +105,14 @@ void ValueHistograms::Merge(const ValueHistograms& other, CellMapping mapping) {
 }
 
 void ValueHistograms::Normalize() {
-  for (size_t index = 0; index < bins_.size(); ++index) RemoveLowBins(index);
+  for (size_t index = 0; index < bins_.size(); ++index) SortBins(index);
 }
 
 void ValueHistograms::RemoveLowValues(const ValueHistograms& floor) {
-  for (size_t index = 0; index < bins_.size(); ++index)
+  for (size_t index = 0; index < bins_.size(); ++index) {
     std::erase_if(bins_[index], [&](const Bin& bin) { return bin.multiple < floor.floors_[index]; });
+    sorted_counts_[index] = bins_[index].size();
+  }
 }
 
 void ValueHistograms::Write(PlaneWriter& writer) const {
@@ -133,7 +154,7 @@ void ValueHistograms::Read(PlaneReader& reader) {
   auto step = steps.begin();
   auto next_irregular = irregular.begin();
   for (size_t index = 0; index < bins_.size(); ++index) {
-    bins_[index].resize(counts[index]);
+    bins_[index].resize(sorted_counts_[index] = counts[index]);
     double multiple = 0;
     for (Bin& bin : bins_[index]) {
       bin.multiple = multiple = *step == 0 ? *next_irregular++ : multiple + static_cast<double>(*step - 1);

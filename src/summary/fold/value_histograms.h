@@ -15,7 +15,8 @@ class ValueHistograms {
   // NaN, and a member with the weight 0, are left out.
   void AddValues(std::span<const double> values, double weight);
   void Merge(const ValueHistograms& other, CellMapping mapping);
-  // Without quantiles, removes the bins below every return level, which more members can only raise.
+  // Must precede RemoveLowValues, Write and ListValues. Without quantiles, removes the bins below every
+  // return level, which more members can only raise.
   void Normalize();
   void RemoveLowValues(const ValueHistograms& floor);
   void Write(PlaneWriter& writer) const;
@@ -31,16 +32,21 @@ class ValueHistograms {
     int32_t exponent = 0;
     std::array<uint64_t, 3> digits{};  // The least significant first.
 
+    std::pair<double, int32_t> GetKey() const { return {multiple, exponent}; }
+    void AddWeight(const Bin& other);
     double GetWeight() const;
   };
 
   void AddBin(size_t index, const Bin& bin);
+  void SortBins(size_t index);
   void RemoveLowBins(size_t index);
 
   double resolution_;
-  double weight_limit_;                 // The bins below those that have more weight are not needed.
-  std::vector<std::vector<Bin>> bins_;  // By cell; ordered by multiple, then by exponent.
-  Plane floors_;                        // The least multiple that is still needed.
+  double weight_limit_;  // The bins below those that have more weight are not needed.
+  // By cell. The first sorted_counts_ are distinct, and ordered by multiple, then by exponent.
+  std::vector<std::vector<Bin>> bins_;
+  std::vector<size_t> sorted_counts_ = std::vector<size_t>(bins_.size());
+  Plane floors_;  // The least multiple that is still needed.
 };
 
 }  // namespace metacomm
