@@ -114,7 +114,9 @@ uint64_t StageDefinition::ComputeUnitChecksum(uint64_t unit_index,
   const auto write_element = [&](const std::vector<uint64_t>& values, uint64_t index) {
     writer.WriteVarint(index < values.size() ? values[index] : 0);
   };
-  for (const uint32_t column : used_columns) writer.WriteString(job.members.GetCell(unit_index, column));
+  thread_local std::vector<std::string_view> cells;
+  if (!used_columns.empty()) SplitPackedRow(job.members.GetPackedRow(unit_index), cells);
+  for (const uint32_t column : used_columns) writer.WriteString(cells[column]);
   write_element(job.input_stamps, unit_index);
   write_element(job.cell_content_checksums, unit_index);
   for (const StageReference& reference : references) {

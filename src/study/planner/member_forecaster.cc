@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/checksum.h"
 
@@ -36,8 +37,10 @@ MemberForecaster::MemberForecaster(const StudyGraph& graph, const MemberTracker&
     columns.resize(definition.job.members.column_names().size());
     std::iota(columns.begin(), columns.end(), 0);
     std::erase_if(columns, [&](uint32_t index) { return definition.job.members.IsTextColumn(index); });
-    std::ranges::stable_partition(
-        columns, [&](uint32_t index) { return std::ranges::binary_search(definition.used_columns, index); });
+    const std::set used_columns(definition.used_columns.begin(), definition.used_columns.end());
+    const auto unused_columns =
+        std::ranges::stable_partition(columns, [&](uint32_t index) { return used_columns.contains(index); });
+    stages_[stage_index].used_count = std::min(columns.size() - unused_columns.size(), kMaxFeatureCount);
     columns.resize(std::min(columns.size(), kMaxFeatureCount));
   }
 }
@@ -81,10 +84,7 @@ void MemberForecaster::FitStage(uint32_t stage_index) {
       stage.regression.standard_error() *
       (kUsefulErrorShare - kChanceErrorMargin / std::sqrt(static_cast<double>(samples.size())));
   // A column that the stage does not use may still describe the upstream results that it reads.
-  const size_t used_count = std::ranges::count_if(stage.columns, [&](uint32_t index) {
-    return std::ranges::binary_search(graph_.GetStage(stage_index).used_columns, index);
-  });
-  for (const size_t feature_count : std::set{used_count, stage.columns.size()}) {
+  for (const size_t feature_count : std::set{stage.used_count, stage.columns.size()}) {
     for (size_t index = 0; index < samples.size(); ++index)
       samples[index].features = ListFeatures({stage_index, stage.samples[index].member_index}, feature_count);
     for (const auto terms : {kLogarithms, kLinear, kQuadratic}) {

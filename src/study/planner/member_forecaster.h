@@ -59,6 +59,7 @@ class MemberForecaster {
   };
   struct Stage {
     std::vector<uint32_t> columns;  // The features, as columns of job.members: first those that it uses.
+    size_t used_count = 0;          // Of those.
     std::vector<Sample> samples;
     uint64_t sample_count = 0, next_fit_count = 1, fitted_count = 0;
     DurationRegression regression;

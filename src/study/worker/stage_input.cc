@@ -86,9 +86,11 @@ StageInput StageInputBuilder::BuildInput(uint32_t stage_index, uint64_t unit_ind
   // An edit of another cell leaves the input as it is.
   std::vector<bool> is_used(stage.job.members.column_names().size());
   for (const uint32_t column : stage.used_columns) is_used[column] = true;
+  std::vector<std::string_view> cells;
+  SplitPackedRow(stage.job.members.GetPackedRow(unit_index), cells);
   std::string row;
-  for (uint32_t column = 0; column < stage.job.members.column_names().size(); ++column) {
-    if (is_used[column]) row += stage.job.members.GetCell(unit_index, column);
+  for (uint32_t column = 0; column < is_used.size(); ++column) {
+    if (is_used[column]) row += cells[column];
     row += '\0';
   }
   row.erase(row.find_last_not_of('\0') + 1);
