@@ -19,6 +19,8 @@ constexpr Duration kStepInterval = 100ms;
 constexpr size_t kPruningUnitCount = 4096;
 // A fold that releases data may follow the last member by a second.
 constexpr Duration kStopDelay = 2s;
+// The first step, and each burst of results, leave buffers that no other thread can use.
+constexpr Duration kTrimInterval = 5s;
 constexpr MemberId kFoldMember{UINT32_MAX, 0};
 
 }  // namespace
@@ -118,6 +120,10 @@ void StudySource::StartStep() {
       if (!output->is_finished && !std::exchange(has_removed_summaries_, true))
         RemoveStudySummaries(master_.context.output_directory);
       master_.loop.Post([this, output] { FinishStep(std::move(*output)); });
+      if (const TimePoint now = GetMonotonicTime(); now >= next_trim_time_) {
+        next_trim_time_ = now + kTrimInterval;
+        ReleaseFreedMemory();
+      }
     } catch (const std::exception&) {
       master_.loop.Post([error = std::current_exception()] { std::rethrow_exception(error); });
     }

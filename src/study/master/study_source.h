@@ -77,6 +77,7 @@ class StudySource final : public UnitSource {
   std::optional<TimePoint> stop_time_;  // Since which the planner has seen no way to go on.
   bool is_closed_ = false;
   bool has_removed_summaries_ = false;  // Only thread_ uses it.
+  TimePoint next_trim_time_;            // Likewise.
   TaskThread thread_;
 };
 

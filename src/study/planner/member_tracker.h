@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -40,9 +41,9 @@ class MemberTracker {
     MemberState state = MemberState::kWaiting;
   };
   struct Changes {
-    std::vector<StageRowId> rows;  // Their verdict has changed.
+    std::deque<StageRowId> rows;  // Their verdict has changed.
     // Their state or their unit has changed, or a field that the conditions of a summary read.
-    std::vector<MemberId> members;
+    std::deque<MemberId> members;
     std::vector<std::pair<MemberId, uint32_t>> obsolete_units;  // The members no longer have them.
   };
 
