@@ -197,6 +197,23 @@ TEST(StudyPlacementTest, IncompleteGroupsAreReducedBeforeTheirLastMembersEnd) {
   EXPECT_TRUE(model.RunUntil(1.1 * kRowCount / 16 + 6));
 }
 
+// One site has all grids, and its last readers take far longer than the earlier ones. The idle site would
+// copy them all.
+TEST(StudyPlacementTest, CopiesOfLateReadersLeaveMostOfTheLinkFree) {
+  std::vector<std::pair<double, double>> seconds(128, {1, 1});
+  TwoStageStudy study = MakeTwoStageStudy(seconds, false, MakeStudySites({1, 1}));
+  for (SiteShape& site : study.shape.sites) site.worker_count = 64;
+  study.shape.sites[1].host_size.gpu_count = 4;
+  study.definition.stages[0].job.resources = {{"gpus", "1"}};
+  for (auto& [id, member] : study.shape.members) {
+    member.field_size = 4 * kStudyGridSize;
+    if (id.stage_index == 1 && id.index >= 64) member.seconds = 20;
+  }
+  StudyModel model(study.definition, study.shape);
+  ASSERT_TRUE(model.RunUntil(40));
+  EXPECT_LT(model.fetched_size(), 20 * 4 * kStudyGridSize);
+}
+
 TEST(StudyPlacementTest, ForecastIsFittedAgainOnlyAfterADrift) {
   const TwoStageStudy study = MakeTwoStageStudy({10, {1, 1}}, false, {});
   const StudyGraph graph(study.definition);

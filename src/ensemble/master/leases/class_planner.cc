@@ -144,15 +144,32 @@ void ClassPlanner::SplitDueUnits(std::vector<Group>& groups, const RangeSet& uns
   }
 }
 
-std::optional<double> ClassPlanner::EstimateMoveSeconds(const Group& group, size_t site) const {
+std::optional<double> ClassPlanner::EstimateMoveSeconds(const UnitClass& unit_class, size_t site) const {
   const std::optional<SourceForecast>& forecast = predictor_.source_forecast();
-  if (!forecast || !forecast->ranks.contains(group.unit_class->rank)) return std::nullopt;
+  if (!forecast || !forecast->ranks.contains(unit_class.rank)) return std::nullopt;
   const std::vector<LinkReport>& links = sites_[site].links;
-  const auto link = std::ranges::find(links, *group.unit_class->preferred_site, &LinkReport::peer);
+  const auto link = std::ranges::find(links, *unit_class.preferred_site, &LinkReport::peer);
   const double rate = link != links.end() && link->inbound_bandwidth > 0
                           ? static_cast<double>(link->inbound_bandwidth)
                           : kAssumedLinkBytesPerSecond;
-  return static_cast<double>(forecast->ranks.at(group.unit_class->rank).move_size) / rate;
+  return static_cast<double>(forecast->ranks.at(unit_class.rank).move_size) / rate;
+}
+
+RangeSet ClassPlanner::LimitCopies(const RangeSet& units, size_t site,
+                                   const std::vector<SiteEstimate>& estimates) {
+  RangeSet excess_units;
+  for (auto& [unit_class, class_units] : registry_.open_classes().SplitUnits(units)) {
+    const size_t source = unit_class.preferred_site.value_or(site);
+    if (source == site || source >= sites_.size() || !estimates[source].is_responsive) continue;
+    const double seconds = kMoveCostFactor * EstimateMoveSeconds(unit_class, site).value_or(0);
+    if (seconds == 0) continue;
+    const double max_seconds = ToSeconds(timings_.GetResponseTime(sites_[source].load.round_trip_time));
+    for (double& queue_seconds = transfer_queues_[{source, site}];
+         queue_seconds < max_seconds && !class_units.empty(); queue_seconds += seconds)
+      class_units.TakeLast(1);
+    excess_units.Insert(class_units);
+  }
+  return excess_units;
 }
 
 void ClassPlanner::SumOwnWork(const std::vector<Group>& groups, std::vector<SiteBacklog>& backlogs) const {
@@ -341,7 +358,7 @@ std::vector<ClassPlanner::Offer> ClassPlanner::ListOffers(const Group& group,
   if (preferred.slot_count == 0 && (!is_awaited || preferred_site.is_retired)) return offers;
   for (Offer& offer : offers) {
     if (&offer == &preferred) continue;
-    if (const std::optional<double> seconds = EstimateMoveSeconds(group, &offer - offers.data());
+    if (const std::optional<double> seconds = EstimateMoveSeconds(unit_class, &offer - offers.data());
         seconds && !is_awaited) {
       const double own_seconds = std::max(offer.backlog->own_core_seconds - offer.backlog->core_seconds, 0.0);
       const double move_seconds = kMoveCostFactor * *seconds + offer.response_seconds;

@@ -35,6 +35,9 @@ class ClassPlanner {
                                    Duration autonomy, TimePoint now);
   // As of the latest plan: until the units with a class that had not started would end.
   double remaining_seconds() const { return remaining_seconds_; }
+  // Follows PlanLeases. Returns those of the copies for `site` whose data the links have no time for. It
+  // would delay the results of the originals, and so cause further copies.
+  RangeSet LimitCopies(const RangeSet& units, size_t site, const std::vector<SiteEstimate>& estimates);
 
  private:
   struct SiteBacklog;
@@ -46,8 +49,8 @@ class ClassPlanner {
   void SplitDueUnits(std::vector<Group>& groups, const RangeSet& unstarted_units);
   void PredictGroup(Group& group) const;
   double EstimateSeconds(const Group& group, const SiteEstimate& estimate) const;
-  // Returns by how much a unit of the group is delayed if it runs at `site` instead of its preferred site.
-  std::optional<double> EstimateMoveSeconds(const Group& group, size_t site) const;
+  // Returns by how much a unit of the class is delayed if it runs at `site` instead of its preferred site.
+  std::optional<double> EstimateMoveSeconds(const UnitClass& unit_class, size_t site) const;
   void SumOwnWork(const std::vector<Group>& groups, std::vector<SiteBacklog>& backlogs) const;
   std::vector<Offer> ListOffers(const Group& group, std::vector<SiteBacklog>& backlogs) const;
   // `is_oldest` is whether the group gets one unit for each slot, whatever else a site holds.

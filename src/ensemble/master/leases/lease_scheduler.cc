@@ -645,6 +645,11 @@ void LeaseScheduler::AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, c
   for (size_t index = 0; index < sites_.size(); ++index) {
     LeasePlanner::SitePlan& plan = plans[index];
     plan.recalled_units.Insert(class_plans[index].recalled_units);
+    if (plan.kind == LeaseKind::kCopy) {
+      const RangeSet excess_units = class_planner_.LimitCopies(plan.leased_units, index, estimates);
+      planner_.RecordReturn(excess_units);
+      plan.leased_units.Erase(excess_units);
+    }
     const RangeSet& units = class_plans[index].leased_units;
     if (class_plans[index].lacks_urgent_units || (plan.kind == LeaseKind::kCopy && !units.empty())) {
       planner_.RecordReturn(plan.leased_units);
