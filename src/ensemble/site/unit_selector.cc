@@ -105,9 +105,18 @@ std::optional<uint64_t> UnitSelector::FindFittingUnit(const Worker& worker, Unit
       double seconds = PredictSeconds(unit_id);
       if (state == kRetry) {
         const AttemptRecord& record = state_.GetAttempts(unit_id);
-        if (!pool_.IsSuitableFor(worker, record, now)) continue;
         // Each preemption shows that the prediction was too short, and hosts near their limit ask most often.
         seconds = std::ldexp(seconds, static_cast<int>(record.preemption_count));
+        // A better worker is worth waiting for only if its host has time for the unit.
+        const auto is_better = [&](const auto& entry) {
+          const Worker& other = entry.second;
+          return pool_.IsAvailable(other) && pool_.IsSuitableFor(other, record, now) &&
+                 seconds <= GetAdmittedSeconds(other, now);
+        };
+        if (!pool_.IsSuitableFor(worker, record, now) &&
+            (!worker.deadline || worker.breaker->failure_score > 0 || seconds > max_seconds ||
+             std::ranges::any_of(pool_.workers(), is_better)))
+          continue;
       }
       if (seconds <= max_seconds) return unit_id;
       too_long.units.Insert(unit_id);

@@ -62,6 +62,19 @@ TEST_F(UnitSelectorTest, NoUnitWaitsBehindOthersThatDoNotFit) {
   }
 }
 
+TEST_F(UnitSelectorTest, RetryWaitsForAnotherWorkerOnlyIfThatHasTimeForIt) {
+  WorkerPool::Worker& other = pool_.AttachWorker(2, {.rank = 2});
+  SiteLoad load;
+  pool_.CountWorkers(load);
+  state_.SetState(RangeSet::Of(3), UnitState::kRetry);
+  state_.ModifyAttempts(3).failed_ranks = RangeSet::Of(1);
+  worker_.deadline = TimePoint(1h);
+  other.deadline = TimePoint(11min);
+  EXPECT_EQ(selector_.SelectRetry(worker_, {}), std::nullopt);
+  other.deadline = TimePoint(9min);
+  EXPECT_EQ(selector_.SelectRetry(worker_, {}), 3);
+}
+
 TEST_F(UnitSelectorTest, HealthChecksAlternateBetweenTheCanaryAndDescendingUnits) {
   state_.SetCanary(20);
   EXPECT_EQ(selector_.SelectHealthCheck({.failed_check_count = 1}, true, {}), RangeSet::Of(9));

@@ -125,6 +125,7 @@ class WorkerPool {
   }
   // Only the pool adds and removes elements.
   std::map<ProcessId, Worker>& workers() { return workers_; }
+  const std::map<ProcessId, Worker>& workers() const { return workers_; }
   std::map<Rank, CircuitBreaker>& breakers() { return breakers_; }
 
  private:
