@@ -41,7 +41,9 @@ def test_one_row_passes_all_stages_at_each_site(workspace):
     assert re.findall(r"stage \w+: (.*) members", report) == ["2", "100", "at most 10"]
     assert re.search(r"disk: 1\.0\d* MB for the log", report)
     temporary_sizes = re.findall(r"stay, and ([\d.]+) ([kM])B are temporary", report)
-    assert 9.8 < sum(float(size) / (1000 if prefix == "k" else 1) for size, prefix in temporary_sizes) < 10.3
+    # 100 fields of 25 blocks, and a rounded figure for each site.
+    total_mb = sum(float(size) / (1000 if prefix == "k" else 1) for size, prefix in temporary_sizes)
+    assert 10.04 < total_mb < 10.54
     assert "link from far" in report
     assert "link from home" not in report
     assert not (workspace.directory / "output").exists()

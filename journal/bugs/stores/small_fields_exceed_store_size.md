@@ -17,4 +17,4 @@ A blob counted with its contents, and not with its file's blocks.
 
 ## Cost
 
-A store of small fields is full sooner. A file system with larger blocks still uses more than is counted, and `preflight` still projects the contents.
+A store of small fields is full sooner. A file system with larger blocks still uses more than is counted.

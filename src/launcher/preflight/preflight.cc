@@ -15,6 +15,7 @@
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/command_queue.h"
 #include "result_log/reader/result_reader.h"
+#include "store/blob_disk_size.h"
 #include "store/stored_field.h"
 #include "wire/directory_layout.h"
 #include "wire/trial_units.h"
@@ -78,7 +79,7 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   trial.result_type = ParseType(state.types.at(result.type_id));
   for (const StoredField& field : ListStoredFields(*trial.result_type, trial.result))
     (field.policy == StorePolicy::kSite ? trial.stored_size : trial.temporary_size) +=
-        static_cast<double>(field.reference.id.size);
+        static_cast<double>(GetDiskSize(field.reference.id));
   trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
   if (const RangeSet units = trial_units.Subtract(state.failed_units);
       units.Subtract(state.saved_units).empty()) {

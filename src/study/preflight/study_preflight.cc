@@ -7,6 +7,7 @@
 #include "base/quantity.h"
 #include "launcher/config/job_outcome.h"
 #include "launcher/preflight/preflight.h"
+#include "store/blob_disk_size.h"
 #include "store/stored_field.h"
 #include "study/preflight/study_projection.h"
 #include "study/reader/stage_rerun.h"
@@ -75,7 +76,8 @@ class TrialEvaluator {
                    static_cast<double>(result.bytes.size())};
     double stored_size = 0;
     for (const StoredField& field : ListStoredFields(*type, result.bytes))
-      stored_size += measurement.stored_sizes[field.name] = static_cast<double>(field.reference.id.size);
+      stored_size += measurement.stored_sizes[field.name] =
+          static_cast<double>(GetDiskSize(field.reference.id));
     return fmt::format("unit {} took {}, with {} for the master and {} for the store{}", member.index,
                        FormatDuration(result.cost.duration), FormatSize(measurement.logged_size),
                        FormatSize(stored_size),
