@@ -7,7 +7,7 @@ namespace {
 
 // A larger capacity is taken as this one, so that sums do not overflow.
 constexpr uint64_t kMaxSiteCapacity = uint64_t{1} << 56;
-// Folds get room for a partial and its successor, within the quarter of a store that docs/summaries.md lets
+// Folds get room for twice the expected partial, within the quarter of a store that docs/summaries.md lets
 // a partial fill.
 constexpr uint64_t kFoldCapacityDivisor = 4, kReservedPartialCount = 2;
 // Chains start in advance while all fit this share of the stores, and otherwise until this many members are
@@ -93,10 +93,8 @@ bool StoreBudget::DefersChain(uint32_t stage_index) const {
 StoreBudget::Space StoreBudget::GetSiteSpace(SiteIndex site) const {
   const uint64_t capacity = std::min(sites_[site].store_capacity, kMaxSiteCapacity);
   if (!summaries_.has_started()) return {capacity, 0, GetSiteUse(site)};
-  // The partials that the store has are in that part, and the next one must fit beside them.
   const uint64_t partial_size = summaries_.planner().EstimatePartialSize();
-  uint64_t fold_size = std::min(kReservedPartialCount * partial_size, capacity / kFoldCapacityDivisor);
-  fold_size -= std::min(fold_size, summaries_.GetPartialSize(site));
+  const uint64_t fold_size = std::min(kReservedPartialCount * partial_size, capacity / kFoldCapacityDivisor);
   return {capacity, std::max(std::min(partial_size, capacity / 2), fold_size), GetSiteUse(site)};
 }
 
