@@ -404,7 +404,7 @@ void StudyPlanner::ApplySurvey(SiteSurvey survey) {
   // What the site holds may take as long as the longest chain of members.
   if (given_up_sites_ != survey.overdue_sites && survey.slot_count > 0 &&
       (!survey.has_started_units || forecaster_.GetLongestPath() >= forecaster_.GetDueSeconds() ||
-       CountRunnableUnits(survey.slot_count) < survey.slot_count)) {
+       !OccupiesWorkers(survey.slot_count))) {
     given_up_sites_ = survey.overdue_sites;
     set_sites();
   }
@@ -1062,16 +1062,22 @@ bool StudyPlanner::LacksData(uint32_t stage_index) const {
   });
 }
 
-uint64_t StudyPlanner::CountRunnableUnits(uint64_t limit) const {
-  uint64_t count = 0;
+bool StudyPlanner::OccupiesWorkers(uint64_t unit_count) const {
+  double free_count = 0;
+  for (const PlannerSite& site : sites_) {
+    if (site.contact == SiteContactState::kReachable) free_count += static_cast<double>(site.worker_count);
+  }
   for (const Stage& stage : stages_) {
     const RangeSet units = stage.open_units.Subtract(stranded_units_);
     for (const auto& [begin, end] : units.ranges()) {
-      for (uint64_t unit_id = begin; unit_id < end && count < limit; ++unit_id)
-        count += GetInputAvailability(unit_members_[unit_id]) == Availability::kAvailable ? 1 : 0;
+      for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
+        if (GetInputAvailability(unit_members_[unit_id]) != Availability::kAvailable) continue;
+        free_count -= CountSlots(unit_members_[unit_id]);
+        if (--unit_count == 0 || free_count <= 0) return true;
+      }
     }
   }
-  return count;
+  return false;
 }
 
 bool StudyPlanner::IsRestoration(uint64_t unit_id) const {

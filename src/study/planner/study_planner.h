@@ -209,8 +209,9 @@ class StudyPlanner {
   void UpdateForecasts(TimePoint now);
   double CountSlots(MemberId member) const;
   uint64_t CountWorkers() const;
-  // Counts the open units that can run at reachable sites, up to `limit`.
-  uint64_t CountRunnableUnits(uint64_t limit) const;
+  // Whether the open units that can run at reachable sites number `unit_count`, which is positive, or need
+  // the cores of all workers there.
+  bool OccupiesWorkers(uint64_t unit_count) const;
   bool HasOpenMember() const;
   // Whether nothing is left to plan, and neither a fold nor a site is awaited.
   bool ExpectsNoEvent() const;
