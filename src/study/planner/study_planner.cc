@@ -699,6 +699,10 @@ void StudyPlanner::FillQueue(uint32_t stage_index) {
     const uint32_t order = groups.empty() ? 1 : groups[index] + 1;
     const UnitClass unit_class = options_.get_class(member);
     placer_.AddGroupNeeds(member, unit_class.needs);
+    const ResourceNeeds &needs = unit_class.needs, least = stage.least_needs.value_or(needs);
+    stage.least_needs = {
+        std::min(least.core_count, needs.core_count), std::min(least.memory_size, needs.memory_size),
+        std::min(least.gpu_count, needs.gpu_count), std::min(least.node_count, needs.node_count)};
     entries.push_back({unit_class.priority, HasRepetition(member) ? 0 : order, index});
   }
   stage.queue.AddEntries(std::move(entries));
@@ -711,6 +715,8 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
   stage.lacks_space = stage.awaits_sites = false;
   const uint64_t max_sorted_count = std::min(kSortedMembersPerWorker * CountWorkers(), kMaxSortedMemberCount);
   const bool has_resources = !graph_.GetStage(stage_index).job.resources.empty();
+  // The stage's open units share one budget, so it lacks only the sites that can run none of them.
+  const std::set<SiteIndex> unfit_sites = placer_.ListUnfitSites(stage.least_needs.value_or(ResourceNeeds()));
   MembersBySite members;
   for (uint64_t count = 0; !stage.queue.empty() && count < max_count;) {
     // A member that runs ahead of its data group occupies the store until the rest has followed.
@@ -729,7 +735,7 @@ StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, Sto
       if (stage.awaits_sites) break;
       stage.lacks_space = !budget.TryReserve(
           stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain,
-          has_resources ? placer_.ListUnfitSites(options_.get_class(member).needs) : std::set<SiteIndex>());
+          unfit_sites);
       if (stage.lacks_space) {
         stage.is_slowed |= budget.LimitsConcurrency(stage_index, CountSlots(member));
         break;

@@ -141,6 +141,7 @@ class StudyPlanner {
     std::vector<uint32_t> new_members;  // They enter the queue with the next plan.
     RangeSet open_units;
     RangeSet outdated_units;  // The scheduler has their predictions from before the latest fit.
+    std::optional<ResourceNeeds> least_needs;  // Of each resource, among the members that have been queued.
     bool lacks_space = false;
     bool is_slowed = false;                     // See IsSlowedByStores.
     bool awaits_sites = false;                  // Each site has enough of its data groups.
