@@ -27,7 +27,7 @@ which is the limit plus two for each worker.
 still left too little room, which showed the fourth. The test counts only fields: a site whose earlier partial is in the way sends it, and then has room.
 
 Of 600 further seeds, 8 still leave too little room: 110, 200, 300, 320, 440, 530, 550 and 650. All have two stages that store fields, members of about 50 ms, and a delayed planner. Probably
-each stage's open units fit by themselves, and a site with an outdated limit starts both queues. That is not fixed.
+each stage's open units fit by themselves, and a site with an outdated limit starts both queues. Those seeds pass since the open units of all stages are bounded together, and the reserve is now two expected partials ([random-studies.md](random-studies.md)).
 
 The reserve has a cost where stores are tight. With seeds 21 to 28, the simulated `selection` study fell from 80% to 69% of its list schedule, and `groups` from 80% to 79%; `resources` stayed at 86%.
 
