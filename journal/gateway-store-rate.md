@@ -38,6 +38,16 @@ An idle machine of 32 cores with ext4, alternately, three runs of 5 s each. The 
 
 1 to 3 were not timed apart. The column in memory shows what 1 and 2 gain, and the disk's what 3 adds.
 
+Longer runs at commit e47428af, on another idle machine, were worse. Each run with small fields followed one with large fields.
+
+| Results per second on the disk | Before | Now |
+|---|---|---|
+| 4 kB, for 20 s | 1,539; 1,393; 1,578 | 6,539; 2,675; 2,669 |
+| 0.8 MB, 3,200 workers, for 8 s | 870; 673; 743 | 1,376; 1,212; 1,333, or about 1 GB/s |
+
+In the two slow runs, the disk's threads took 650 to 690 us of processor time for each result, and not 250. That was not traced. A guess is ext4's search for a free inode,
+which without a journal skips those that were deleted lately; `recently_deleted` is in the full-size run's profile. No gateway exceeded 97 MB.
+
 ## Options that were not taken
 
 | Option | Why not |
@@ -50,7 +60,7 @@ An idle machine of 32 cores with ext4, alternately, three runs of 5 s each. The 
 
 ## What stands in the way
 
-- 10,000 is missed on this disk, which creates and syncs about 7,500 files a second.
+- 10,000 is missed on this disk. Short runs reach its rate of about 7,500 synced files a second, and longer ones between a third of that and 87%. Many blobs in one file would avoid both walls.
 - In memory the loop is at 92% of a core. A third of it is system calls, and nothing else has over 5%.
 - A report has at most 1,024 new files and deletions, and only one is on its way. By reading, a remote site then frees about 6,000 blobs a second.
 - Chunks that a gateway forwards from another gateway, or writes as copies, are in no budget.
