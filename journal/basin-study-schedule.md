@@ -16,6 +16,7 @@ The [full-size study](basin-study-run.md) took 1,617 s and, on faster machines, 
 
 The simulation has 32 hosts and 50,000 events. It lacks the gateways, its folds cost almost nothing, and its links are four times too fast for its size. It was at 96% of its list schedule before,
 and a run changes by up to 20 s with any small change. So it shows the mechanisms, and **no gain in time**. Seeds 1 to 3 took 1,393, 1,376 and 1,372 s before, and 1,369, 1,404 and 1,378 s with all changes, also those of the stores and leases.
+The changes were developed on these seeds, and no others were run. The figures of changes 2 and 3 are from a build that also had the first rejected rule below.
 
 | | Change | Effect by itself |
 |---|---|---|
@@ -29,7 +30,7 @@ and a run changes by up to 20 s with any small change. So it shows the mechanism
 | 8 | A silent site is suspected only if the open units need fewer *cores* than the others have | Seed 2: 1,436 to 1,369 s |
 | 9 | A stage is budgeted at every site that can run *any* of its members | Seed 3: 1,456 to 1,378 s. Seed 2: 1,369 to 1,404 s, with 25 repeated members at its end, which was not traced. |
 
-Changes 8 and 9 repair what [starting chains later](room-for-folds.md) had exposed. With few events open, 350 members of 13 cores looked like too little work, and 250 to 500 grids were computed again during an outage.
+Changes 8 and 9 repair what [starting chains later](../docs/internals/planner.md#space) had exposed. With few events open, 350 members of 13 cores looked like too little work, and 250 to 500 grids were computed again during an outage.
 One GPU member at the head of the queue limited the whole stage to one store. Both were found only by the basin's simulation, and neither has a test of its own.
 
 ## What failed
