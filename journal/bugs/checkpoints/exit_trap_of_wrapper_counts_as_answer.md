@@ -19,4 +19,5 @@ The first attempt let any normal exit count as an answer, and failed 2 of 10 run
 
 ## Cost
 
-None. A write that bash begins between the signal's delivery and its next test of that signal, or an EXIT trap that changes a checkpoint file, still counts.
+By reading, a model that answers only through descriptors that are already open gets a warning and no checkpoint of several files, if the signal ends its wrapper.
+A write that bash begins between the signal's delivery and its next test of that signal, or an EXIT trap that writes a checkpoint file, still counts.

@@ -161,7 +161,8 @@ SignalAnswer CommitGate::GetAnswer() const {
   if (!is_signaled_) return SignalAnswer::kNone;
   if (!answering_programs_.empty()) return SignalAnswer::kPending;
   if (has_failed_answer_) return SignalAnswer::kFailed;
-  return has_death_by_signal_ && !has_answering_mutation_ ? SignalAnswer::kEmpty : SignalAnswer::kComplete;
+  if (has_answering_mutation_) return SignalAnswer::kComplete;
+  return has_death_by_signal_ ? SignalAnswer::kEmpty : SignalAnswer::kUnchanged;
 }
 
 bool CommitGate::IsRepeatedProgram(pid_t thread_id) const {
@@ -210,9 +211,9 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
         continue;
       }
       if (!mutation) mutation.emplace();
-      if (index != target_index || operation == kRemove || operation == kCreateDirectory ||
-          !IsCommitPath(name))
-        continue;
+      if (index != target_index || operation == kRemove || operation == kCreateDirectory) continue;
+      mutation->writes_file = true;
+      if (!IsCommitPath(name)) continue;
       mutation->is_commit = true;
       if ((flags & (O_ACCMODE | O_TRUNC)) != O_WRONLY && (flags & O_TRUNC) == 0)
         mutation->unwritten_file.emplace(path, ReadFileVersion(path));
@@ -233,7 +234,7 @@ void CommitGate::BeginCall(pid_t thread_id, const SystemCallStop& stop, const Fi
 
 void CommitGate::StartMutation(pid_t thread_id, Mutation mutation) {
   is_committed_ = false;
-  has_answering_mutation_ |= is_signaled_ && !unsignaled_threads_.contains(thread_id);
+  has_answering_mutation_ |= mutation.writes_file && is_signaled_ && !unsignaled_threads_.contains(thread_id);
   running_calls_[thread_id] = std::move(mutation);
 }
 

@@ -36,7 +36,8 @@ struct CommitRequest {
 // nodes.
 enum class SignalAnswer : uint8_t {
   kNone,
-  kEmpty,     // Like kComplete, but the signal itself has ended one, and none has changed a checkpoint file.
+  kUnchanged,  // Like kComplete, but none has written a checkpoint file.
+  kEmpty,     // Like kUnchanged, but the signal itself has ended one.
   kComplete,  // All have exited, and no file of the checkpoint can change any more.
   kFailed,    // Likewise, but one has a failure's status, was ended by another signal, or was started again.
   kPending,
@@ -101,6 +102,7 @@ class CommitGate {
  private:
   struct Mutation {
     bool is_commit = false;
+    bool writes_file = false;  // It does more than remove a file, or create a directory.
     // For O_RDWR, with which Fortran also opens what it only reads: the path, and its version until a write.
     std::optional<std::pair<std::string, FileVersion>> unwritten_file;
   };

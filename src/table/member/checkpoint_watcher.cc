@@ -191,7 +191,7 @@ void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
                           (has_signaled_ && GetEndingSignal(outcome) == signal_number);
   const bool has_answered_signal =
       gates.answer != SignalAnswer::kNone
-          ? gates.answer == SignalAnswer::kComplete &&
+          ? (gates.answer == SignalAnswer::kComplete || gates.answer == SignalAnswer::kUnchanged) &&
                 (outcome.kind != CommandOutcome::Kind::kAborted || IsSingleFile())
           : has_exited && !gates.has_deferred_termination &&
                 (has_signaled_ || (signal_number != 0 && outcome.outside_signal == signal_number));
