@@ -37,9 +37,9 @@ struct CommitRequest {
 enum class SignalAnswer : uint8_t {
   kNone,
   kUnchanged,  // Like kComplete, but none has written a checkpoint file.
-  kEmpty,     // Like kUnchanged, but the signal itself has ended one.
-  kComplete,  // All have exited, and no file of the checkpoint can change any more.
-  kFailed,    // Likewise, but one has a failure's status, was ended by another signal, or was started again.
+  kEmpty,      // Like kUnchanged, but the signal itself has ended one.
+  kComplete,   // All have exited, and no file of the checkpoint can change any more.
+  kFailed,     // Likewise, but one has a failure's status, was ended by another signal, or was started again.
   kPending,
 };
 
