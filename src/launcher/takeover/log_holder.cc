@@ -297,10 +297,26 @@ void LogHolder::UpdateState() {
   const Task task = SelectTask();
   if (task == task_ || phase == HolderPhase::kStopping) return;
   task_ = task;
+  if (task == Task::kMaster && options_.index == kOriginHolder && options_.session != 0) DiscardGivenUpEnd();
   if (task == Task::kMaster && leadership_.was_elected())
     LogMessage(fmt::format("host {} takes over the master", options_.context.host));
   SendReports();
   callbacks_.on_task_changed();
+}
+
+// The site of a takeover restarts this agent although its own run has ended. If it then becomes the master,
+// it must not mirror that end, and needs a supervisor.
+void LogHolder::DiscardGivenUpEnd() {
+  const auto has_end = std::make_shared<bool>();
+  mirror_.RunTask(
+      [directory = options_.directory, has_end] {
+        *has_end = !ReadJsonFile(directory / kRunStatusFile)["exit_status"].is_null() &&
+                   !FindLockHolder(directory / kSupervisorLock);
+        if (*has_end) GetPosixFileSystem().RemoveFile(directory / kRunStatusFile);
+      },
+      [this, has_end] {
+        if (*has_end) callbacks_.on_supervisor_needed(options_.directory);
+      });
 }
 
 // The marker tells an output directory that was lost from one that its user has removed.

@@ -73,6 +73,7 @@ class LogHolder {
   void UpdateState();
   void UpdateRecord();
   void HandleCommands(HolderIndex sender, const CommandTransfer& transfer);
+  void DiscardGivenUpEnd();
   void UpdateOriginMarker();
   void SendReports(bool includes_other_sites = true);
   bool NeedsFiles(const HolderNetwork::Peer& peer) const;

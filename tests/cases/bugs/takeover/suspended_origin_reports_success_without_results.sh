@@ -20,8 +20,8 @@ supervisor_pid=$(query_origin_status out "status['supervisor']['pid']")
 origin_pids=$(list_host_pids 127.0.0.1)
 
 has_new_master() { (($(grep -lzx METACOMM_RANK=0 /proc/[0-9]*/environ 2> /dev/null | wc -l) > 1)); }
-# The committed end lengthens this file.
-get_steering_size() { cat disks/127.0.0.2/home/.metacomm/*/holders/*/log/steering | wc -c; }
+# The committed end lengthens this file at the master. Its follower may stop before it hears of the commit.
+get_steering_size() { cat disks/127.0.0.[23]/home/.metacomm/*/holders/*/log/steering | wc -c; }
 has_committed_end() { ! has_new_master && (($(get_steering_size) > steering_size)); }
 has_recorded_outcome() { grep -q '"exit_status":[0-9]' "$origin_home/out/run_status.json"; }
 kill -STOP $origin_pids
