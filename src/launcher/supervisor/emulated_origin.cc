@@ -22,7 +22,7 @@ namespace metacomm {
 namespace {
 
 constexpr int kOriginPollMilliseconds = 50;
-constexpr Duration kTestbedStopTimeout = 20s, kCancelTimeout = 1min;
+constexpr Duration kTestbedStopTimeout = 20s, kCancelTimeout = 1min, kAnnouncementTimeout = 10s;
 
 // Returns the number of a termination signal that arrives within the poll interval, or 0.
 int PollSignal(const FileDescriptor& signals) {
@@ -90,6 +90,12 @@ std::optional<int> AwaitOrigin(const Path& output_directory, const EmulatedHosts
     break;
   }
   if (!exit_status) return std::nullopt;
+  // The emulated links and ssh end with the agents below. A site that is cut off never gets the outcome.
+  WaitUntil(kAnnouncementTimeout, [&] {
+    return std::ranges::none_of(ListLocalHolders(output_directory), [](const Path& directory) {
+      return IsHolderLive(directory) && !ReadHolderState(directory).outcome;
+    });
+  });
   // Only the origin's supervisor would have stopped the agents of its host.
   for (const AgentPlan& agent : ReadLaunchPlan(output_directory).value_or(LaunchPlan()).agents) {
     if (!agent.is_remote) TerminateAgent(output_directory, agent.name);
