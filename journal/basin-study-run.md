@@ -34,6 +34,60 @@ Two things differ from the target's set-up:
 The *limit*, 1,259 s, is the time in which the hosts that are up can sleep for the members' core-seconds. The *list schedule*, 1,298 s, knows every duration, fault and time limit, has unlimited stores, and
 needs no time for transfers or summaries.
 
+## The third and fourth runs
+
+Both have the second run's seed, faults and machine sizes, with packets of 60,000 bytes. The third has the bug fixes. The fourth also has the changes to [the schedule](basin-study-schedule.md),
+[the gateways](gateway-store-rate.md) and [the observer](observer-stops.md), which were not separated at this size. They were guided by the third run, so the seed is not a fresh one. The list schedule takes 1,298 s, and the limit 1,259 s.
+
+| | Second: a9b77b91 | Third: 364b0b2d | Fourth: 1c769ffa |
+|---|---|---|---|
+| From the launch to the exit | 1,617 s | 1,470 s | **1,416 s** |
+| Share of the list schedule (goal 90%); of the limit | 80%; 78% | 88.3%; 85.6% | **91.7%**; 89.0% |
+| The first member starts; the last ends | 9.0 s; 1,559 s | 3.8 s; 1,433 s | 3.5 s; 1,376 s |
+| From then to the exit | 58 s | 37 s | 39 s |
+| Computing, until 90% of the work | 78.4% | 84.7% | 87.7% |
+| Staging and storing; idle | 12.6%; 2.1% | 4.6%; 4.4% | 3.6%; 2.2% |
+| The master's peak until the last member; at the end | 534; 935 MB | 610; 1,004 MB | 489 MB; not sampled |
+| A dispatching gateway's peak | 783 to 1,222 MB | 561 to 1,001 MB | 445 to 674 MB |
+| Its busiest thread, as a share of a core | 38 to 64% | 27 to 47% | 23 to 34% |
+
+In each, the exit status was 0, and all 1,300,040 values, 1,700,000 skips and 1,455,552 cells equal NumPy's. Each run had other machines, whose speed was not calibrated. The third's were probably faster than the second's: its
+gateways saved 9,000 results a second, not 4,000. So the cost of the bug fixes cannot be read from these runs, and part of the fourth's gain may be its machines.
+Memory is sampled every 5 s. The fourth master's last sample, 485 MB, precedes the summary's file by 2 s, so its peak while it wrote that is unknown.
+
+The fourth run's stages:
+
+| Stage | Members | Executions | 50% | 90% | Last |
+| --- | --- | --- | --- | --- | --- |
+| spinup | 40 | 40 | 4.7 s | 7.6 s | 8.7 s |
+| runoff | 1000000 | 1003771 | 287.7 s | 1093.5 s | 1262.5 s |
+| flood | 150000 | 151428 | 754.1 s | 1304.2 s | 1372.6 s |
+| loss | 150000 | 150327 | 755.9 s | 1306.0 s | 1376.2 s |
+
+| Cores' time | home | legacy | arm | To 90% of the work, at 1231 s | After |
+| --- | --- | --- | --- | --- | --- |
+| Computing: first executions | 87.6% | 87.8% | 87.5% | 87.7% | 64.8% |
+| Repeated executions | 0.0% | 0.1% | 0.0% | 0.0% | 0.0% |
+| Interrupted executions, at half their length | 0.7% | 0.8% | 0.7% | 0.7% | 0.0% |
+| Hosts that are down | 4.9% | 4.8% | 4.8% | 4.8% | 0.0% |
+| Assigned, but not running: staging and storing | 4.2% | 3.3% | 3.5% | 3.6% | 3.0% |
+| Between allocations | 0.8% | 0.9% | 0.9% | 0.9% | 0.1% |
+| Idle | 1.7% | 2.4% | 2.5% | 2.2% | 32.1% |
+
+The master's two busiest threads took 25 to 43% of a core each. The gateways' machines were 77% idle and waited 3% for their disks, and the hosts' were 75% idle.
+
+What stands in the way of its 156 s beyond the limit:
+
+| Period | Lost | Measured |
+|---|---|---|
+| Until 1,231 s | About 90 s | In steps of 47 s, the sites mostly computed for 92 to 99% of the time, but for 75% in the first. During another site's outage it was 74 to 95%, and 69 to 81% during the master's. |
+| 1,231 to 1,376 s | About 25 s | `legacy` had no queued member from 1,346 s, while the others had 4,400, whose inputs were in their stores. The last row was a 2D member of 48 s at `legacy`, the slowest site. |
+| 1,376 to 1,410 s | 34 s | 7 GB were still in the stores. `home` had at most 14 folds at a time, and its last ended 12 s after those of the others. The earlier reduction of incomplete groups did not shorten this. |
+| 1,410 to 1,416 s | 6 s | The launcher's exit, which includes its check of the stored fields |
+
+The third run's end is analysed [with the schedule](basin-study-schedule.md#problem). In both, the status [called equal hosts slow](bugs/faults/host_with_long_members_is_named_slow.md).
+The rest of this page describes the second run, at commit a9b77b91, and those before it.
+
 ## Where the time goes
 
 At commit a9b77b91 the run took **1,617 s: 80% of the list schedule and 78% of the limit. It misses the goal of 90%.** The first member started after 9.0 s, and the last ended after 1,559 s.
@@ -116,7 +170,7 @@ It took **1,100 s for a list schedule of 986 s: 89.6%,** at `-O1` on a loaded ma
 The first attempt was stopped, since two sites fell to 10% busy. A commit crosses a link, so results of 140 bytes seemed to show a saturated path, whose capacity was their own rate. The mean result size includes the partials,
 and was far higher, so the result window let about 3 members run. That is read from the code and the status. The window now has a floor of 256 kb/s, and the collapse did not recur.
 
-## What stands in the way
+## What stood in the way
 
 1. **A gateway stores about 1,200 results a second.** Staging and storing take 12.6% of the cores' time, most of it in the two floods of cheap events. In the run before, a third of that loop was `HostPacker` and other visits of every worker.
    The real study has 1,440 times less of that rate. A shared file system, or a limit on how far cheap events run ahead, should remove most of it.

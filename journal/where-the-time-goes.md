@@ -13,7 +13,60 @@ predictions are smaller? The smallest set of machines that holds it is the earli
 
 The question for a third run: is the idle site of the second one systematic or chance, and what does the release's code reach? It has the same machines and faults, and is reported whatever it gives.
 
-The question for a fourth run: is the result still exact and above 95% after the bug fixes and the changes to leases and re-issues? It has the same machines and faults.
+The question for a fourth run: is the result still exact and above 95% after the bug fixes and the changes to leases and re-issues? It has machines of the same sizes, and the same kinds of faults.
+
+## The fourth run, after the bug fixes
+
+One run at commit 1c769ffa, on 31 machines with 128 cores, for about 60 core-hours. Each member has one result, and every field equals a recomputation.
+The faults were 48 host deaths at new times, a cut of legacy from 258 to 318 s, and the loss of the master's machine at 578 s and of legacy's dispatcher's at 903 s.
+Unlike in the third run, packets had 60,000 bytes, and the replica with 8 cores took over the master.
+
+**1,497 s, or 97.9% of the limit of 1,465 s.** Link time is 1,296 s at a compression of 5.0x. From 40 to 1,440 s, every site computed for at least 97.8% of each 40 s, also during the faults.
+Of the 22 s gained on the third run, 8 s are the start and 8 s the changes of allocations. Both depend on the machines' speed, which was not calibrated.
+The second run's idle site did not recur. [Its probable cause](supplying-sites.md) has been addressed, which one run cannot prove.
+
+| Phase of the 640 hosts | 50% | 90% | All | Tail |
+|---|---|---|---|---|
+| Start: all its workers compute | 5.2 s | 7.1 s | 8.5 s | 1.4 s |
+| Dispatch: its last unit has started | 1,480.9 s | 1,481.7 s | 1,483.3 s | 1.6 s |
+| Computing: its last result is complete | 1,486.2 s | 1,487.6 s | 1,494.4 s | 6.8 s |
+| Saving: its last result is durable | 1,492.3 s | 1,496.4 s | 1,496.5 s | 0.1 s |
+| Shutdown: its agent has exited | 1,498.8 s | 1,499.4 s | 1,501.4 s | 2.0 s |
+
+| Request | Count | Median | 99% | Worst |
+|---|---|---|---|---|
+| A result of x86, from its end until durable | 528,694 | Below the clocks' error | 6.1 s | 17.9 s |
+| The same of arm | 538,512 | 87 ms | 5.3 s | 21.6 s |
+| The same of legacy | 932,794 | 153 ms | 60.6 s | 62.1 s |
+| A worker, from the end of a unit to its next | 1,901,556 | 2.3 ms | 25 ms | 1.9 s |
+| A unit, from its host's silent death to its re-issue | 1,466 | 17.4 s | 17.8 s | 17.8 s |
+| A unit, from its allocation's end to its re-issue | 1,834 | 0.1 s | 1.9 s | **879.5 s** |
+
+The 879.5 s belong to one member of 3 s. Just after the takeover it started three times within 1.5 s, and each time an allocation ended. After three preemptions a unit runs last, and the status advised a longer
+time limit for it. It did not delay the end. Why it went to three expiring hosts was not traced; the new master had few durations then.
+
+| All workers' time | Share |
+|---|---|
+| Computing results that were saved | 97.90% |
+| Computing duplicates, losing copies, and units whose host died or expired | 0.16% |
+| Between two units | 0.02% |
+| Waiting for the start | 0.27% |
+| Before a new allocation's first unit, after an old one's last, or dead | 0.77% |
+| Waiting for the others, after the last unit has started | 0.87% |
+
+| The busiest thread of | Computing | Sending, receiving | Disk | Waiting for a processor | For another thread | For a message or timer |
+|---|---|---|---|---|---|---|
+| A worker | 99.9% | 0.0% | 0.0% | 0.0% | 0.1% | 0.0% |
+| x86's dispatcher | 25.3% | 3.4% | 0.0% | 4.3% | 0.2% | 66.7% |
+| Legacy's first dispatcher | 19.7% | 2.3% | 0.0% | 3.3% | 0.1% | 74.5% |
+| Arm's dispatcher | 18.9% | 1.5% | 0.0% | 1.4% | 0.0% | 78.2% |
+| The first master | 17.1% | 4.7% | 0.4% | 2.3% | 0.0% | 75.5% |
+| The second master | 32.1% | 6.9% | 0.6% | 0.8% | 0.0% | 59.6% |
+| Its log's writer | 2.8% | 0.0% | 39.1% | 2.0% | 53.8% | 2.2% |
+| The replica that stayed one | 6.7% | 3.6% | 0.4% | 1.1% | 0.0% | 88.2% |
+
+A master had at most 81 MB, and a gateway 436 MB. The log has 18 GiB. The links made the tail: 7,017 of the 9,913 results that became durable after 1,487.6 s were legacy's, and waited 10 to 12 s behind its link.
+The shortest members run last, which raises the rate of results. To remove that tail, the master's site would have to get them.
 
 ## The third run, on the release's code
 
