@@ -91,6 +91,24 @@ Idle and verified, in two series of three alternating rounds. The first version 
 
 The first version's runs waited 47 to 105 processor seconds for the machine's host, and the others at most 13. `main` takes a fifth more processor time than it did then, mostly in the gateways.
 
+## Against 0.5.0
+
+Commit 1c769ffa on 32 idle cores, in two series of three alternating rounds, each version under its own suite and with the same seed. Every result was verified.
+
+| | 0.5.0, 8092afc1 | 1c769ffa, beside it | b649c1b5 | 1c769ffa, beside it |
+|---|---|---|---|---|
+| `main`, % of the limit | 95.4, 94.8, 95.8 | 95.7, 95.2, 94.8 | 81.3, 81.1, 82.1 | 95.6, 95.6, 93.9 |
+| Its worst re-issue, ms | 22, 25, 22 | 25, 27, 21 | 170, 9, 146 | 22, 25, 28 |
+| Its processor time per unit, ms | 6.4, 7.2, 6.4 | 7.6, 7.6, 6.8 | | 6.5, 6.8, 10.3 |
+| Of that the gateways' | 3.4, 3.8, 3.3 | 4.0, 4.0, 3.5 | 2.2, 2.3, 2.1 | 3.4, 3.6, 4.3 |
+| `link-hydrograph32 --scale 0.5`, remote results/s | 762, 764, 766 | 756, 781, 781 | 231, 231, 222 | 782, 751, 780 |
+| `tiny --scale 0.3`, % of the limit | 93.1, 94.1, 93.6 | 93.3, 93.3, 93.7 | 92.7, 93.2, 32.5 | 93.4, 93.8, 93.9 |
+| Its processor time per unit, us | 60, 48, 59 | 62, 59, 55 | | 53, 53, 44 |
+| Processor seconds that the round waited for the machine's host | 5, 1, 2 | 15, 1, 1 | 3, 1, 1,076 | 1, 1, 66 |
+
+The last round of the second series was disturbed by that wait, which explains its 32.5% and probably its 10.3 ms. No share differs from 0.5.0's by more than the spread. `main` took 6 to 18% more processor
+time than 0.5.0 in each of the three pairs, although the ranges overlap; that was not profiled. `dispatch` was not measured again, and its 30% more processor time than 0.4.0 is not addressed.
+
 ## What stands in the way
 
 - **[The full-size run](where-the-time-goes.md)** reached 96.5% once and 91.1% once, when a site got no leases.
