@@ -133,6 +133,7 @@ def test_site_that_never_returns_does_not_block_the_job(workspace, probe):
     assert finish_job(job, 1500)["worker_death_count"] == 0
 
 
+@pytest.mark.exclusive
 def test_only_the_running_unit_is_blamed_for_a_crash(workspace, probe):
     configuration = workspace.write_three_site_configuration(2)
     workspace.write_file("crash-5000", "")

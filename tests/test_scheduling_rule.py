@@ -89,6 +89,7 @@ def test_retry_in_which_nothing_succeeds_ends_with_the_failures(workspace, probe
     assert job.get_status()["failed_count"] == 20
 
 
+@pytest.mark.exclusive
 def test_run_in_which_nothing_succeeds_ends_with_the_failures(workspace, probe):
     workspace.write_file("broken-local", "")
     job = workspace.run_job(probe, 500, 0, 1, options=["--workers", 3], expected_status=1)
