@@ -32,6 +32,19 @@ The goals were a median of 90% and a worst of 80%. Both are missed: 20 studies a
 45 to 84% and 59 to 91%, and the largest losses 85 to 74%, 81 to 77% and 92 to 88%. `selection` (seeds 101 to 104) stayed at 66 to 70%, `groups` went from 76 and 80% to 72 and 82%, and
 `resources` from 79 and 75% to 73 and 78%.
 
+### On real processes
+
+The same two commits at `-O1`, in turn on 32 otherwise idle cores, with nine studies at once and every value and map checked. `--scale 0.4` draws other stores, links and faults, so these are not
+the studies above, and their start and end weigh more. The host took processor time away in the second and third rounds. Shares of the list schedule in percent; the last partial adds up to 4.
+
+| Seed | 1001 | 1003 | 1004 | 1005 | 1006 | 1008 | 1043 | 1047 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 90, 85, 81 | 76, 67, 65 | 79, 75, 75 | 85, 73, 67 | 83, 77, 72 | 78, 71, 71 | 59, 58, 54 | 72, 71, 66 |
+| After | 91, 69, 88 | 72, 79, 71 | 79, 79, 82 | 83, 67, 66 | 78, 78, 78 | 77, 77, 79 | 65, 56, 61 | 73, 74, 73 |
+
+**These runs confirm no gain.** In the undisturbed first round, the median was 79% before and 78% after. The studies that gained most in the simulator were not run on real processes at full scale.
+`selection` at that scale has stores of about a quarter of the documented minimum, and did not end within 125 s with either commit.
+
 ## Where the workers waited
 
 A timeline of each site's stored, running and queued members showed one cause in most of the worst. Hundreds of units were open, and the sites ran them by priority, by path, or longest
