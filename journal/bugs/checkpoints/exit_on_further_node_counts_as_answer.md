@@ -17,4 +17,4 @@ Such a node reports `SignalAnswer::kUnchanged`, so the nodes' answers combine as
 
 ## Cost
 
-None.
+If the signal ends the wrapper, an answer only through open descriptors now also gets no checkpoint on a further node.

@@ -17,4 +17,4 @@ Only a call that writes a file counts: no removal, and no new directory.
 
 ## Cost
 
-None.
+A model that only removes files, and then dies by the signal, gets a warning and no checkpoint of several files.

@@ -315,7 +315,8 @@ void LogHolder::DiscardGivenUpEnd() {
         if (*has_end) GetPosixFileSystem().RemoveFile(directory / kRunStatusFile);
       },
       [this, has_end] {
-        if (*has_end) callbacks_.on_supervisor_needed(options_.directory);
+        if (*has_end && leadership_.report().phase != HolderPhase::kStopping)
+          callbacks_.on_supervisor_needed(options_.directory);
       });
 }
 
