@@ -45,6 +45,18 @@ the studies above, and their start and end weigh more. The host took processor t
 **These runs confirm no gain.** In the undisturbed first round, the median was 79% before and 78% after. The studies that gained most in the simulator were not run on real processes at full scale.
 `selection` at that scale has stores of about a quarter of the documented minimum, and did not end within 125 s with either commit.
 
+### `selection` against the peers
+
+At f55cbc46 and `-O1`, without faults or store limits. The three systems ran side by side, each on its own packet-level links, on 32 otherwise idle cores. A driver places the peers' members. Seconds:
+
+| Seed | List schedule | metacomm | TaskVine | Dask | metacomm after its last member |
+|---|---|---|---|---|---|
+| 101 | 82.2 | 89.7 | 88.5 | 87.0 | 1.5 |
+| 102 | 82.2 | 88.8 | 89.0 | 86.6 | 2.7 |
+| 103 | 78.4 | 88.3 | 84.3 | 83.7 | 2.5 |
+
+metacomm has 0.97 (0.95 to 0.98) of Dask's speed, so it is not ahead. Dask ends 0.2 s after its last member, which is half or more of the difference. The peers' drivers handle no faults, so that goal was not measured.
+
 ## Where the workers waited
 
 A timeline of each site's stored, running and queued members showed one cause in most of the worst. Hundreds of units were open, and the sites ran them by priority, by path, or longest
