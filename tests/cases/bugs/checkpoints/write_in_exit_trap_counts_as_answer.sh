@@ -5,7 +5,8 @@
 # Expected: the volume 3 of an undisturbed run.
 # Cause: CommitGate sees the same calls as from a handler that writes a checkpoint and raises the signal again.
 # CONTROL=1 omits the trap.
-# Expected failure: open
+# It passed 1 of 60 runs.
+# Expected failure: race
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.sh <<SCRIPT
