@@ -35,7 +35,7 @@ holder's virtual processor is preempted, each waiter must be woken through the h
 |---|---|
 | `LC_CTYPE` in place of `LANG`, and `/usr/bin` first in `PATH` | Chosen. `sleep` makes 14 file calls, not 50. 13 cases made 122,000 ptrace calls, not 184,000. |
 | No control for a committed case that passes | Chosen. It saves 373 of about 1,700 runs. A broken control now shows only before the commit, or with `METACOMM_BASE_COMMIT`. |
-| The tests with the most stops run apart, two at a time | Chosen. One has 740,000 stops: 15 s by itself, and over its 240 s beside the others. One whose 1,500 attempts fail had made steady progress, with 140,000 ptrace calls, when its 120 s ended. Running apart also takes the load from these tests. |
+| The tests with the most stops run apart, two at a time | Chosen. One has 740,000 stops: 15 s by itself, and over its 240 s beside the others. One whose 1,500 attempts fail had made steady progress, with 140,000 ptrace calls, when its 120 s ended. Three Python tests joined them after they had failed while the host withheld a third of the processor time. Running apart also takes the load from these tests. |
 | ccache for the builds | Chosen. It helps only a machine that has built the same files. |
 | clang-tidy on the unity files, and a parse of each file for its includes | Rejected. From four files, it would save a fifth of about 12,000 processor seconds. |
 

@@ -5,8 +5,8 @@ import math
 import os
 import signal
 import sys
-from pathlib import Path
 
+import psutil
 import pytest
 from harness import DEFAULT_TIMEOUT, wait_until
 from study_file_support import list_cells, run_study, start_study, write_study
@@ -307,6 +307,7 @@ import os, sys, time
 markers = "/proc/self/root" + sys.argv[1]
 with open(sys.argv[1] + "/peak.txt", "w", buffering=1) as peak:
     if not os.path.exists(markers + "/first"):
+        os.symlink(str(os.getpid()), markers + "/first-pid")
         open(markers + "/first", "w").close()
         while True:
             peak.write("first\\n")
@@ -333,10 +334,10 @@ def test_replaced_unit_is_killed_before_its_successor_writes(workspace):
     )
     wait_until((workspace.directory / "first").exists)
     job.wait_for_status(lambda status: status["running_units"])
-    for worker in job.find_processes("worker"):
-        children = Path(f"/proc/{worker['pid']}/task/{worker['pid']}/children").read_text().split()
-        if any(Path(f"/proc/{pid}/task/{pid}/children").read_text() for pid in children):
-            os.kill(worker["pid"], signal.SIGSTOP)
+    member = psutil.Process(int(os.readlink(workspace.directory / "first-pid")))
+    worker_pids = {worker["pid"] for worker in job.find_processes("worker")}
+    [worker] = [process for process in member.parents() if process.pid in worker_pids]
+    worker.send_signal(signal.SIGSTOP)
     workspace.run_metacomm("retry", "output", "--stage", "a", "--units", "0")
     job.wait_for_exit()
     assert (workspace.directory / "peak.txt").read_text() == "second\n"

@@ -225,6 +225,7 @@ SCRIPT = """
 
 
 @pytest.mark.parametrize("seed", range(6))
+@pytest.mark.exclusive
 def test_pool_returns_what_a_direct_call_does(workspace, run_script, seed):
     workspace.write_file("basin.py", MODULE)
     environment = {"SEED": str(seed), "SCENARIO": "1"}

@@ -36,6 +36,7 @@ CONDITIONS = {
 
 
 @pytest.mark.parametrize("page", CONDITIONS)
+@pytest.mark.exclusive
 def test_examples_run(workspace, run_script, page):
     workspace.write_file("sites.toml", '[[site]]\nname = "lab"\nworkers = 2\n')
     workspace.write_file("copy.sh", "#!/bin/sh\ncp in.txt out.txt\n").chmod(0o755)

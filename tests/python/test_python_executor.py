@@ -214,6 +214,7 @@ def test_function_may_use_its_own_process_pool(run_script, start_method):
         "output='table', workers=6)",
     ],
 )
+@pytest.mark.exclusive
 def test_long_call_starts_before_its_turn(workspace, run_script, call):
     run_script(f"""
         import numpy
